@@ -25,6 +25,7 @@ through the index, and lost the parallel scan. Its `LIKE` had two scans, of whic
 A probe before the query was not built, because it adds a round trip in the good case.
 
 The chosen design runs the index plan as a *trial*, and restarts with the earlier plan if a group finds more than 2,048 entries. It reuses the fallback of `NOT IN`. A failed trial cost up to about 5 ms here.
+Since that measurement, `LIKE $1` without a prefix gives up before it reads an entry: its upper bound was not UTF-8, which the function fuzzer refused.
 
 Lists need no trial. `(a, b) IN (...)` looks up its tuples. Separate lists are combined only while the keys stay below 32 times the lists' size: at 64 times, two lists of 50 values
 on accounts with two rows each took 2.5 ms instead of 1.7 ms.

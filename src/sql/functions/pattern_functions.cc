@@ -85,14 +85,30 @@ Status CheckEscape(string_view escape) {
   return MakeError(sql_state::kInvalidEscapeSequence, "invalid escape string");
 }
 
-std::string GetPatternBound(string_view pattern, bool is_upper) {
+Result<std::string> GetPatternBound(string_view pattern, bool is_upper) {
   std::string prefix;
   for (size_t index = 0; index < pattern.size() && pattern[index] != '%' && pattern[index] != '_';
        ++index) {
     if (pattern[index] == '\\') ++index;
     prefix += pattern.substr(index, 1);
   }
-  return is_upper ? prefix + '\xff' : prefix;
+  if (!is_upper) return prefix;
+  // The bound is the prefix up to its last character that has a successor, with that successor.
+  constexpr char32_t kMaxCodePoint = 0x10ffff;
+  size_t kept_size = 0;
+  char32_t successor = 0;
+  for (string_view rest = prefix; !rest.empty();) {
+    const size_t offset = prefix.size() - rest.size();
+    const char32_t character = ConsumeCharacter(rest);
+    if (character == kMaxCodePoint) continue;
+    kept_size = offset;
+    successor = character == 0xd7ff ? 0xe000 : character + 1;  // Skips the surrogates.
+  }
+  if (successor == 0)
+    return MakeError(sql_state::kCardinalityViolation, "the LIKE pattern has no literal prefix");
+  prefix.resize(kept_size);
+  AppendCharacter(successor, prefix);
+  return prefix;
 }
 
 // Rewrites `pattern` to use a backslash as its escape character.

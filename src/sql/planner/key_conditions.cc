@@ -163,7 +163,7 @@ class ConditionFinder {
     add_bound(Comparison::kLess);
   }
 
-  // A pattern without a literal prefix gives the range of all keys.
+  // A pattern without a literal prefix makes the trial give up.
   void AddUnknownPatternRange(const ExpressionPtr& key, const ExpressionPtr& pattern,
                               std::vector<KeyCondition>& conditions) {
     if (!analysis_.IsTrial() || !IsKnownValue(pattern)) return;

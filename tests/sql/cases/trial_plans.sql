@@ -14,6 +14,13 @@ SELECT id FROM orders ORDER BY ${order}, code DESC LIMIT 3;
 PREPARE count_codes(text) AS SELECT count(*), min(id) FROM orders WHERE code LIKE $1;
 -- let pattern: 'c42%' ; 'c%' ; '%42' ; NULL
 EXECUTE count_codes(${pattern});
+CREATE TABLE labels (id int PRIMARY KEY, label text);
+CREATE INDEX ON labels (label);
+INSERT INTO labels SELECT g, 'a' || chr(g) || 'b' FROM unnest('{127,128,2047,55295,57344,65535,1114111}'::int[]) g UNION ALL SELECT 0, chr(1114111) || 'b';
+PREPARE find_labels(text) AS SELECT id FROM labels WHERE label LIKE $1;
+-- let prefix: 'a' || chr(127) ; 'a' || chr(2047) ; 'a' || chr(55295) ; 'a' || chr(65535) ; 'a' || chr(1114111) ; chr(1114111) ; ''
+EXECUTE find_labels(${prefix} || '%');
+SELECT id FROM labels WHERE label LIKE ${prefix} || left(current_user, 0) || '%';
 
 -- A trial that gives up leaves its transaction intact, also in a cursor and in a routine.
 -- let isolation: READ COMMITTED ; REPEATABLE READ ; SERIALIZABLE
