@@ -1,4 +1,4 @@
-"""Release 0.5.0 applied Unicode's letter case under the collation C. Its stored expressions keep it."""
+"""The expressions that release 0.5.0 stored keep Unicode's letter case under the collation C."""
 
 import subprocess
 
@@ -10,7 +10,8 @@ from support.postgresql import PROGRAM_DIRECTORY
 from support.releases import get_released_binary
 
 TABLE = """
-    CREATE TABLE {0} (id int PRIMARY KEY, code text COLLATE "C" CHECK (upper(code) <> 'Ö'), plain text,
+    CREATE TABLE {0} (id int PRIMARY KEY, code text COLLATE "C" CHECK (upper(code) <> 'Ö'),
+        plain text,
         converted text GENERATED ALWAYS AS (upper(lower(code)) || convert_code(code)) STORED,
         mixed text GENERATED ALWAYS AS (upper(plain COLLATE "C") || upper(plain)) STORED,
         is_mixed bool GENERATED ALWAYS AS (code ILIKE 'É' OR plain ~* 'Ä') STORED, tag text);
@@ -39,7 +40,8 @@ def check_table(connection, table, is_ascii_only):
     actual = [connection.execute(f"SELECT converted, mixed, is_mixed FROM {table}").fetchone(),
               insert_row("'É', ''"), insert_row("'ö', ''"), insert_row("'ü', 'ä'")]
     assert actual == (
-        [("éé", "éÉ", False), ("ÉÉ", "", True, None), ("öö", "", False, None), ("üü", "äÄ", True, None)]
+        [("éé", "éÉ", False), ("ÉÉ", "", True, None), ("öö", "", False, None),
+         ("üü", "äÄ", True, None)]
         if is_ascii_only else [("ÉÉ", "ÉÉ", True), None, "23514", ("ÜÜ", "ÄÄ", True, "tagged")])
     for condition, expected_rows in [("= 'é'", [(1,)]), ("= 'É'", []), ("IN ('é', 'x')", [(1,)])]:
         query = f"SELECT id FROM {table} WHERE lower(code) {condition}"
@@ -56,11 +58,12 @@ def check_cluster(cluster, has_new_table=True):
     cluster.run("verify")
 
 
-def copy_database(source_url, path, binary=None):
+def copy_database(source_url, path, **options):
     """Writes a backup and a dump into the new directory `path`."""
     path.mkdir()
-    run_snapshard("backup", "--url", source_url, path / "backup", **{"binary": binary} if binary else {})
-    subprocess.run([PROGRAM_DIRECTORY / "pg_dump", "--file", path / "dump.sql", source_url], check=True)
+    run_snapshard("backup", "--url", source_url, path / "backup", **options)
+    subprocess.run([PROGRAM_DIRECTORY / "pg_dump", "--file", path / "dump.sql", source_url],
+                   check=True)
 
 
 @pytest.mark.xdist_group("collation-upgrade")
@@ -70,7 +73,7 @@ def test_stored_expressions_keep_their_letter_case(tmp_path, start_cluster, post
         source.run("up", "--groups", 1, "--coordinators", 1, "--event-loops", 1,
                    "--port", source.first_port, binary=old_binary)
         source.connect().execute(f"{FUNCTIONS}; {TABLE.format('old_codes')}")
-        copy_database(source.get_urls()[0], tmp_path / "old", old_binary)
+        copy_database(source.get_urls()[0], tmp_path / "old", binary=old_binary)
         source.run("down", binary=old_binary)
         source.run("up")
         check_table(source.connect(), "old_codes", is_ascii_only=False)
