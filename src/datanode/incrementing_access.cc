@@ -3,6 +3,7 @@
 #include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "common/stoppable_job.h"
+#include "datanode/command_handler.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -246,6 +247,8 @@ Task<Result<bool>> IncrementingAccess::TryIncrement(std::string_view key,
     co_return false;
   }
   increment_counter.Increment();
+  request_.GetContext().command_handler.GetBucketLoadMeter().RecordWrite(
+      escrow->GetCommittedVersion().bucket);
   IncrementTable::AddIncrement(transaction, *escrow, std::move(increment),
                                request_.GetMessage().command_id);
   request_.GetReadTracker().RecordNewestRead(key);
