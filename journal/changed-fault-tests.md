@@ -277,3 +277,14 @@ Each is model-run, by a tester that did not write the change.
 | `BaseBackupTest`, `SegmentRepairTest` | The branches and one test for version 4 are gone | As strict for every version that can be active |
 | The archive scripts that start before `raise-version` | They start at version 5 | The same assertions. The bugs that only version 4 had can no longer show |
 | `upgrades/prepared_statement_ignores_raised_version` | It starts at version 5 | Weaker at first: neither of its results changes with version 6. It now also checks one that does |
+
+## The restructured transaction layer
+
+Model-run, by a tester that did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Three scripts in `regressions/retries` | They lost their `Open:` lines. Nothing changed in `tests/faults` or `tests/cluster` | Stricter, and they pass |
+| `SnapshotValidityTest`, `RepetitionPolicyTest`, `RetryPolicyTest` | Ported to `ScopeStackTest`, `StatementScopeTest` and `RetryPlanTest` | As strict, except that `CanRetry()` and the maximum of two loss backoffs have no unit test. A simulation detects the mutation of `CanRetry()` |
+| `RandomRoutineTest` | One more suite | Stricter |
+| `mutations.toml` | The entries follow their code, and three are new | None was removed. Six of the moved ones were built, and each is detected |
