@@ -19,6 +19,20 @@ Increments of a declared column now share the row. `src/datanode/increments.md` 
 An increment is admitted if its statement succeeds at every corner of the range that the undecided increments span, and their conditions still hold with it. The corners suffice because the planner accepts only convex conditions.
 Every other case takes the exclusive lock and runs the ordinary plan, so no increment is refused because of another one that later rolls back.
 
+## Measurements
+
+All ran on 12 or 16 reserved cores of an otherwise busy machine. The first three rows use 256 interactive clients at READ COMMITTED, and round trips of 2 ms.
+Their "before" is 0.5.0 and the last build without increments. Their "after" is three builds of this work, the last of which is the final one, so the runs did not alternate strictly.
+
+| Load | Before | After |
+|---|---|---|
+| No fee account, transactions/s | 8,955, 8,835 | 9,084, 8,544, 8,485, 9,018, with the declaration |
+| Ten fee accounts | 800, 823 | 7,202, 7,272, 6,361, 7,057 |
+| Zipf 0.99 | 760, 736 | 2,600, 2,553, 2,546, 2,412 |
+| Server CPU per commit in µs, without a declaration or a hot row, alternating | 834, 839, 825 | 830, 847, 823 |
+
+With 64 clients, a million accounts and no delay, `skewed_accounts.py --reservable` measured 9,742, 6,951 and 7,918 transactions/s, and PostgreSQL 9,120, 7,982 and 8,217. That misses the target of 1.5 times; its limit was not profiled.
+
 ## What failed
 
 - The SQL simulation found, in 1 to 2% of its seeds, an increment that bypassed a chain member which had upgraded its lock and assigned the column. It has a regression test.
