@@ -84,4 +84,9 @@ The same loop in a `DO` block [never ends in 0.5.0 either](bugs/retries/loop_on_
 | The independent history checker under faults, profiles `routines` and `guards`, at b2e9f5ec | 60 s each | No violation |
 | Eight clients that mix global locks, deferred triggers and calls per row in one-shot transactions, beside 0.5.0 | About 4,800 transactions | Balances, lock counts, `currval()` and mutual exclusion were right |
 
+The last load ran beside 0.5.0 on an overloaded machine, so its figures are rough. With one lock order, it finished 2,214, 2,218 and 3,020 transactions in 15 s, against 2,535, 2,466 and 3,119.
+
+**Unresolved.** If some clients take an advisory lock before their rows and others after them, both versions stall for seconds. Five runs of 20 s finished 248, 408, 424, 819 and 299 transactions, against 1,316, 1,592, 1,268, 569 and 463.
+Switching off each of three new retry rules gave 232 to 1,016 in two runs each, and showed no cause. A simulation of that load would settle it.
+
 Not run: cluster version 5, a rolling upgrade, and the random suites of archives, standbys, feeds and reports.
