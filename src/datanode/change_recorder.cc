@@ -25,6 +25,7 @@ void BufferFeedRecord(LocalTransaction& transaction, const RowWrite& row, const 
 // Logs the row of `addition` for the change feed, because `removal` is about to replace it.
 void RecordTransientRow(LocalTransaction& transaction, const RowWrite& addition,
                         const RowChange& removal, CommandId command_id) {
+  if (removal.is_removed_unpublished) return;
   // An UPDATE of a moved row only continues that move.
   if (addition.change.is_added_by_update && removal.is_removed_by_update) return;
   BufferFeedRecord(transaction, addition,

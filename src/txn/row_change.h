@@ -34,6 +34,7 @@ struct RowChange {
       net_change.is_added_by_update = is_added_by_update;
     } else if (!earlier.HasAddedRow()) {
       net_change.is_removed_by_update = is_removed_by_update;
+      net_change.is_removed_unpublished = is_removed_unpublished;
     }
     return net_change;
   }
@@ -41,7 +42,7 @@ struct RowChange {
   // One byte with the kind and the flags. Without flags it equals the kind.
   uint8_t EncodeHeader() const {
     return static_cast<uint8_t>(kind) | is_removed_by_update << 3 | is_added_by_update << 4 |
-           is_reinserted << 5 | (catalog_index > 0) << 6;
+           is_reinserted << 5 | (catalog_index > 0) << 6 | is_removed_unpublished << 7;
   }
   // Returns whether `catalog_index` follows.
   bool DecodeHeader(uint8_t header) {
@@ -49,6 +50,7 @@ struct RowChange {
     is_removed_by_update = (header >> 3 & 1) != 0;
     is_added_by_update = (header >> 4 & 1) != 0;
     is_reinserted = (header >> 5 & 1) != 0;
+    is_removed_unpublished = (header >> 7 & 1) != 0;
     return (header >> 6 & 1) != 0;
   }
 
@@ -59,6 +61,9 @@ struct RowChange {
   bool is_removed_by_update = false;  // An UPDATE has moved the old row to another key.
   bool is_added_by_update = false;    // An UPDATE has moved the new row here from another key.
   bool is_reinserted = false;         // The old row was removed, and another one added after that.
+  // No publication had the table at the removal, so the old row is not sent as a transient one.
+  // Since cluster version 6.
+  bool is_removed_unpublished = false;
   // For a table that an IntermediateCatalog has split, Catalog::GetSplitIndex() at the write: the
   // write follows the intermediate catalogs below this index. Otherwise 0.
   uint32_t catalog_index = 0;

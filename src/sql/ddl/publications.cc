@@ -90,7 +90,8 @@ LoggedWriteState UpdateLoggedWriteState(LoggedWriteState state, const TableDefin
 std::set<ObjectId> ListReroutedTables(const Catalog& old_catalog, const Catalog& catalog) {
   std::set<ObjectId> ids;
   for (const ObjectId id : catalog.ListChangesSince(old_catalog)) {
-    if (old_catalog.Find<PublicationDefinition>(id) != nullptr) {
+    if (old_catalog.Find<PublicationDefinition>(id) != nullptr ||
+        catalog.Find<PublicationDefinition>(id) != nullptr) {
       for (const auto* table : old_catalog.List<TableDefinition>()) ids.insert(table->id);
       break;
     }
@@ -127,6 +128,23 @@ bool HasEndedRoute(const Catalog& old_catalog, const Catalog& catalog,
     if (!is_truncated) return !HasRoute(catalog, old_table.id, publication->id, route);
     return (route.actions & kPublishTruncate) == 0 ||
            !IsTruncated(old_catalog, catalog, route.target_id);
+  });
+}
+
+// Whether a publication would send the earlier writes to `old_table`, a committed table that it did
+// not have, because they were logged for another one. An attached partition keeps its writes.
+bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
+                     const TableDefinition& old_table) {
+  const auto* table = catalog.Find<TableDefinition>(old_table.id);
+  if (table == nullptr || table->IsPartitioned() || table->parent_id != old_table.parent_id ||
+      !old_catalog.IsCommitted(table->id) ||
+      (old_table.published_actions == 0 && !old_catalog.GetLoggedWriteState(table->id).is_logged))
+    return false;
+  return std::ranges::any_of(catalog.ListPublications(), [&](const auto* publication) {
+    const auto* old_publication = old_catalog.Find<PublicationDefinition>(publication->id);
+    return FindPublishedTable(catalog, *publication, *table) != nullptr &&
+           (old_publication == nullptr ||
+            FindPublishedTable(old_catalog, *old_publication, old_table) == nullptr);
   });
 }
 
@@ -325,7 +343,9 @@ Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) {
 
 void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
   const Transaction* transaction = options_.transaction;
-  if (transaction == nullptr || old_catalog.ListPublications().empty()) return;
+  if (transaction == nullptr ||
+      (old_catalog.ListPublications().empty() && catalog_->ListPublications().empty()))
+    return;
   IntermediateCatalog intermediate;
   std::set<ObjectId> ended_ids;
   bool is_truncation = false;
@@ -334,7 +354,9 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
     const bool is_written = catalog_->GetLoggedWriteState(id).is_written ||
                             transaction->HasWrittenTable(id) ||
                             transaction->HasWrittenTable(old_table->parent_id);
-    if (is_written && HasEndedRoute(old_catalog, *catalog_, *old_table)) ended_ids.insert(id);
+    if (is_written && (HasEndedRoute(old_catalog, *catalog_, *old_table) ||
+                       HasStartedRoute(old_catalog, *catalog_, *old_table)))
+      ended_ids.insert(id);
     const bool is_truncated = IsTruncated(old_catalog, *catalog_, id);
     is_truncation |= is_truncated;
     if (is_truncated && old_table->published_actions != 0) {

@@ -1,5 +1,6 @@
 // The operators that lock and write rows on a data node.
 
+#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
@@ -359,6 +360,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket, change));
     } else {
       change.is_removed_by_update = operation_.moves_rows;
+      change.is_removed_unpublished =
+          (definition.published_actions & ~kHasLateWrites) == kLogsWrites &&
+          GetActiveClusterVersion() >= 6;
       if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, change));
       if (has_new_row) {
         if (is_published)

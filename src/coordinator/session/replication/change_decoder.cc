@@ -310,10 +310,10 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     // It is of another publication, precedes a sent truncation, or is in a new table's earlier
     // storage.
     if (table == nullptr || table->route.actions == 0) continue;
+    const ObjectId table_id = table->stored.GetDefinition().id;
+    if (rounds_.PrecedesRoute(table_id, write.change.catalog_index)) continue;
     const size_t round =
-        table->is_in_first_round
-            ? 0
-            : rounds_.GetRound(table->stored.GetDefinition().id, write.change.catalog_index);
+        table->is_in_first_round ? 0 : rounds_.GetRound(table_id, write.change.catalog_index);
     if (pass_ == Pass::kLaterRounds) {
       if (round > round_) round_buffer_.Add(round, is_spilled, encoded_write);
       continue;
@@ -354,7 +354,8 @@ Status ChangeDecoder::AnalyzeWrite(const Table& table, const RowWrite& write) {
   if (change.kind != RowChange::Kind::kCommittedRow) {
     if (write.value) RequirePass(Pass::kInsertions);
     if (change.kind != RowChange::Kind::kSpilledRow) return {};
-    const bool is_transient = !write.value || change.is_reinserted;
+    const bool is_transient =
+        (!write.value || change.is_reinserted) && !change.is_removed_unpublished;
     if (is_transient) RequirePass(Pass::kTransientRows);
     replaced_spills_[HashRowKey(write.key)] = {is_transient, change.is_removed_by_update};
     if (replaced_spills_.size() <= kMaxReplacedSpillCount) return {};

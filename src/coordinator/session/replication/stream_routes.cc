@@ -103,7 +103,11 @@ class RouteTracker {
     const auto* table = catalog->Find<TableDefinition>(entry.id);
     if (table == nullptr) return;
     const StreamRoute route = FindStreamRoute(filter_, *catalog, *table);
-    if (route.target == nullptr) return;
+    if (route.target == nullptr) {
+      if (entry.new_storage_id == 0 && IsCommittedAndUnrouted(entry.id))
+        result_.rounds.unrouted_indexes[entry.id] = catalog_index;
+      return;
+    }
     if (entry.new_storage_id != 0 && SendsTruncation(route, *table)) {
       truncation_indexes_[table->id] = catalog_index;
       result_.truncations[table->id] = catalog;
@@ -114,6 +118,14 @@ class RouteTracker {
     ended_routes_[{table->id, truncation_id}].push_back(
         {catalog, table, GetNewStorageId(table->id, table->storage_id), route, catalog_index,
          GetNewStorageId(route.target->id, route.target->truncation_id)});
+  }
+
+  // Whether the table precedes the commit, and the stream has had no route for it so far.
+  bool IsCommittedAndUnrouted(ObjectId table_id) const {
+    const auto* table = old_catalog_->Find<TableDefinition>(table_id);
+    const auto routes = ended_routes_.lower_bound({table_id, 0});
+    return table != nullptr && FindStreamRoute(filter_, *old_catalog_, *table).target == nullptr &&
+           (routes == ended_routes_.end() || routes->first.first != table_id);
   }
 
   // Returns `recorded_id`, from the table's intermediate definition, unless a truncation followed.
@@ -190,6 +202,11 @@ size_t CommitRounds::GetRound(ObjectId table_id, uint32_t catalog_index) const {
   if (first_split == first_split_indexes.end()) return split_indexes.size();
   return std::ranges::lower_bound(split_indexes, std::max(catalog_index, first_split->second)) -
          split_indexes.begin();
+}
+
+bool CommitRounds::PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const {
+  const auto entry = unrouted_indexes.find(table_id);
+  return entry != unrouted_indexes.end() && catalog_index <= entry->second;
 }
 
 StreamRoute FindStreamRoute(const PublicationFilter& filter, const sql::Catalog& catalog,

@@ -43,10 +43,14 @@ struct EndedRoute {
 // Divides a commit's writes at its splits (IntermediateCatalog::is_split). Round 0 is sent first.
 struct CommitRounds {
   size_t GetRound(ObjectId table_id, uint32_t catalog_index) const;
+  // Whether the stream omits a write, because it has had no route for its table until then.
+  bool PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const;
 
   std::vector<uint32_t> split_indexes;  // In CatalogChange::intermediate_catalogs, ascending.
   // By table, the first split that applies to it. The other tables are in the last round.
   HashMap<ObjectId, uint32_t> first_split_indexes;
+  // By committed table, the last split before the stream's first route for it.
+  HashMap<ObjectId, uint32_t> unrouted_indexes;
 };
 
 struct CommitRoutes {
