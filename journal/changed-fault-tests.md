@@ -288,3 +288,5 @@ Model-run, by a tester that did not write the change.
 | `SnapshotValidityTest`, `RepetitionPolicyTest`, `RetryPolicyTest` | Ported to `ScopeStackTest`, `StatementScopeTest` and `RetryPlanTest` | As strict, except that `CanRetry()` and the maximum of two loss backoffs have no unit test. A simulation detects the mutation of `CanRetry()` |
 | `RandomRoutineTest` | One more suite | Stricter |
 | `mutations.toml` | The entries follow their code, and three are new | None was removed. Six of the moved ones were built, and each is detected |
+| `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Not checked independently. It flips a bit of the same block |
+| `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Not checked independently. The limits and the assertions are unchanged |

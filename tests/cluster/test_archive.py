@@ -192,6 +192,8 @@ def test_s3_archive_survives_a_hung_server_and_expires_backups(start_cluster, tm
             load.wait_for_commits()
             server.send_signal(signal.SIGCONT)
             chunks = next(tmp_path.glob("minio/objects/bucket/some/prefix/*/data-0/chunks"))
+            wait_until(lambda: not (chunks.parent / f"base/{1:020}").exists())
+            archive.run("backup")  # Six periodic ones could share the first one's chunks.
             wait_until(lambda: not list(chunks.glob(f"{1:020}-*")))
         expected_ids = read_transfer_ids(source)
         archive.wait_until_archived()

@@ -70,6 +70,10 @@ def test_the_unit_and_the_example_configuration_are_usable(root):
 
 def test_an_ordinary_user_runs_the_wallet_workload(root):
     shutil.copy(REPOSITORY / "scripts/demo", root)
+    temporary_directory = root / "tmp"  # The caller's TMPDIR may be writable only by root.
+    temporary_directory.mkdir()
+    temporary_directory.chmod(0o1777)
     with reserve_ports(30) as first_port:
         subprocess.run([root / "demo", root / "usr/bin/snapshard", str(first_port)], cwd="/",
+                       env=os.environ | {"TMPDIR": str(temporary_directory)},
                        user="nobody" if os.geteuid() == 0 else None, check=True, timeout=600)

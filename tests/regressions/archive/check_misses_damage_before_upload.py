@@ -17,7 +17,7 @@ import support
 ZSTD_CHECKSUM_PARAMETER = 201
 BUFFER_SIZE = 16 << 20
 # Each matches only in a chunk of that kind of file. A bit of the match's last byte is flipped.
-PATTERNS = {"table file": rb"block\.based\.table\.index", "MANIFEST": rb"\x01\x1aleveldb\.BytewiseComparator", "CURRENT": rb"MANIFEST-\d+"}
+PATTERNS = {"table file": rb"block\.based\.table\.[a-z]", "MANIFEST": rb"\x01\x1aleveldb\.BytewiseComparator", "CURRENT": rb"MANIFEST-\d+"}
 
 zstd = ctypes.CDLL("libzstd.so.1")
 zstd.ZSTD_createCCtx.restype = ctypes.c_void_p
