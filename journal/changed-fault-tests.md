@@ -290,3 +290,4 @@ Model-run, by a tester that did not write the change.
 | `mutations.toml` | The entries follow their code, and three are new | None was removed. Six of the moved ones were built, and each is detected |
 | `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Not checked independently. It flips a bit of the same block |
 | `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Not checked independently. The limits and the assertions are unchanged |
+| `change_feed/repeated_unsent_truncation_exceeds_catalog_limit` | Its consumer has no `wal_sender_timeout`, because it is silent during each case | Not checked independently. The workload and the assertions are unchanged |

@@ -9,6 +9,8 @@ Cause: that of repeated_truncation_exceeds_catalog_limit.py.
 Control: three truncations.
 """
 
+from psycopg.conninfo import make_conninfo
+
 import feed_support
 import support
 from sql_support import execute_statement
@@ -35,7 +37,9 @@ def reproduce(is_control):
         connection = support.connect(cluster.urls[0])
         connection.execute(SCHEMA)
         connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
-        consumer = feed_support.Consumer(cluster.urls[0], publication_names="feed,outbox")
+        # The consumer sends no feedback during a case, which can take over a minute on a loaded machine.
+        consumer_url = make_conninfo(cluster.urls[0], options="-c wal_sender_timeout=0")
+        consumer = feed_support.Consumer(consumer_url, publication_names="feed,outbox")
         for truncations, name, batch_count, is_sent in CASES:
             batch_count = 3 if is_control else batch_count
             result = execute_statement(connection, f"""
