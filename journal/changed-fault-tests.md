@@ -260,9 +260,6 @@ Each is model-labelled, by a tester that did not write the change.
 | `StandbyTest.AppliesACommitThatBeganBeforeItsBaseBackup` | It removes the new object of open writes | Weaker at first; the reviewer's correction is applied |
 | The resizes of `tests/faults/run.py`, and `mutations.toml` | Additions, and entries that follow their code | As strict, by reading |
 | `test_restores_before_during_and_after_resizes` | See above | As strict, by reading |
-| `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
-| `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
-| The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |
 
 ## Reviews of the tests that changed with strict input, trials and the end of cluster version 4
 
@@ -288,6 +285,16 @@ Model-run, by a tester that did not write the change.
 | `SnapshotValidityTest`, `RepetitionPolicyTest`, `RetryPolicyTest` | Ported to `ScopeStackTest`, `StatementScopeTest` and `RetryPlanTest` | As strict, except that `CanRetry()` and the maximum of two loss backoffs have no unit test. A simulation detects the mutation of `CanRetry()` |
 | `RandomRoutineTest` | One more suite | Stricter |
 | `mutations.toml` | The entries follow their code, and three are new | None was removed. Six of the moved ones were built, and each is detected |
+
+## The archive and the change feed
+
+Model-run, by a tester that did not write the first three changes, but wrote the others.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
+| `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
+| The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |
 | `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Not checked independently. It flips a bit of the same block |
 | `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Not checked independently. The limits and the assertions are unchanged |
 | `change_feed/repeated_unsent_truncation_exceeds_catalog_limit` | Its consumer has no `wal_sender_timeout`, because it is silent during each case | Not checked independently. The workload and the assertions are unchanged |
