@@ -115,6 +115,8 @@ struct LocalTransaction {
 
   TimePoint start_time;
   TimePoint prepare_time = start_time;
+  // Of its latest locking request or lock wait. No current wait has begun much earlier.
+  TimePoint wait_start_time = start_time;
   TransactionPhase phase = TransactionPhase::kActive;
   // Its latest request had a provisional snapshot. The coordinator may be relying on its locks, and
   // cannot know in time that a link has closed, so only the outcome releases them.

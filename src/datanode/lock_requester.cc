@@ -189,7 +189,7 @@ Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
   if (blocker_status == WriterStatus::kUnknown) request_.SendStatusQuery(version, {blocker_id});
   DeadlockDetector::Watch watch(request_.GetContext().deadlock_detector, lock_request, row_key);
   LockTimeout timeout(request_);
-  const TimePoint start_time = request_.GetLoop().GetTime();
+  const TimePoint start_time = transaction.wait_start_time = request_.GetLoop().GetTime();
   while (lock_request.is_linked() && timeout.CheckExpiry().IsOk())
     co_await transaction.changed.Wait();
   lock_request.unlink();

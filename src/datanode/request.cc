@@ -182,6 +182,7 @@ Task<> Request::Run() {
     }
     buckets_ = context_.state.GetBuckets(message_.map_version);
   }
+  if (is_locking_ && transaction_ != nullptr) transaction_->wait_start_time = GetLoop().GetTime();
   Result<ResultChunk> result = ResultChunk();
   while (true) {
     if (transaction_ != nullptr) {

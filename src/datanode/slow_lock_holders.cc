@@ -53,7 +53,7 @@ std::vector<uint16_t> SlowLockHolders::DisconnectBlockers(
       if (link == slow_links.end()) continue;
       const uint16_t index = link->second;
       BlockingPeriod& period = periods_.try_emplace(index, BlockingPeriod{now}).first->second;
-      period = {std::min(period.start_time, waiter.start_time), now};
+      period = {std::min(period.start_time, waiter.wait_start_time), now};
       if (now - period.start_time >= std::chrono::milliseconds(slow_coordinators.at(index)) &&
           blocker_indexes.insert(index).second)
         LogWarning("closing the links of coordinator-{}: it is slow and blocks others", index);

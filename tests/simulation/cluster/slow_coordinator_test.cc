@@ -145,6 +145,21 @@ TEST(SlowCoordinatorTest, ASeriesOfShortWaitsCountsAsOne) {
   });
 }
 
+TEST(SlowCoordinatorTest, TheAgeOfAWaiterIsNoBlockingTime) {
+  constexpr DutyCycle kCycle{80ms, 4ms};
+  SimulatedCluster cluster({.coordinator_count = 3});
+  RecordedTransaction& holder = cluster.Begin(1);
+  RecordedTransaction& waiter = cluster.Begin(0);
+  ASSERT_TRUE(cluster.Run(1, holder.Execute({{OperationType::kAdd, kHotRow}})).IsOk());
+  ASSERT_TRUE(cluster.Run(0, waiter.Execute({{OperationType::kAdd, {0, 1}}})).IsOk());
+  ThrottleCoordinators(cluster, {1}, kCycle, 6s);
+  cluster.GetCoordinator(0).Start(waiter.Execute({{OperationType::kAdd, kHotRow}}));
+  ThrottleCoordinators(cluster, {1}, kCycle, 1s);
+  EXPECT_TRUE(ShouldDivertClients(cluster, 1));
+  const Status status = cluster.Run(1, holder.Commit());
+  EXPECT_TRUE(status.IsOk()) << status.ToString();
+}
+
 TEST(SlowCoordinatorTest, AbortsALockHolderOnlyIfItIsSlowerThanItsWaiter) {
   const struct {
     std::string_view name;
