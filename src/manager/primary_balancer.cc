@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kReportLifetime = 5s;
+// A new manager primary needs this many rounds to have a report of each group.
+constexpr int64_t kInitialRoundCount = 3;
 // To a slow primary, a healthy standby often appears to lag.
 constexpr Duration kEligibilityDuration = 3s;
 
@@ -77,6 +79,7 @@ void PrimaryBalancer::HandleReport(TimePoint now, GroupId group_id, uint16_t pri
 void PrimaryBalancer::HandleTime(TimePoint now) {
   if (now < next_round_time_) return;
   next_round_time_ = now + kRoundInterval;
+  ++round_count_;
   std::erase_if(groups_, [&](const auto& entry) {
     return !IsWithin(now, entry.second.report_time, kReportLifetime);
   });
@@ -174,6 +177,7 @@ std::optional<uint16_t> PrimaryBalancer::FindLessContendedStandby(TimePoint now,
 }
 
 bool PrimaryBalancer::CanReturn(TimePoint now, const Group& group, uint16_t target_index) {
+  if (round_count_ < kInitialRoundCount) return false;
   const Host* source = FindHost(group, group.primary_index);
   const Host* target = FindHost(group, target_index);
   if (source == nullptr || target == nullptr || source == target) return true;

@@ -74,6 +74,7 @@ class PrimaryBalancer {
   std::map<GroupId, Group> groups_;
   std::map<uint64_t, Host> hosts_;
   TimePoint next_round_time_ = TimePoint::min();
+  int64_t round_count_ = 0;
 };
 
 }  // namespace snapshard::manager

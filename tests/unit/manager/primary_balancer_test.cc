@@ -53,6 +53,8 @@ class ModelCluster {
     hosts[host_index].cpu_wait_percent = cpu_wait_percent;
   }
 
+  void FailOverManager() { balancer_ = {}; }
+
   // Returns the moves, with their times since the call.
   std::vector<Move> Run(Duration duration) {
     std::vector<Move> moves;
@@ -231,6 +233,18 @@ TEST(PrimaryBalancerTest, PrimariesReturnOnlyToAHostThatHasRecovered) {
   cluster.SetForeignLoad(0, 0);
   EXPECT_THAT(cluster.Run(10min), SizeIs(2));
   EXPECT_THAT(cluster.CountPrimaries(), Each(2));
+}
+
+TEST(PrimaryBalancerTest, ANewManagerPrimaryReturnsNoPrimaryToASlowHost) {
+  ModelCluster cluster;
+  for (ModelCluster::Group& group : cluster.groups) group.proposes_return = true;
+  cluster.SetForeignLoad(0, 75);
+  EXPECT_THAT(cluster.Run(15s), SizeIs(2));
+  cluster.FailOverManager();
+  EXPECT_THAT(cluster.Run(10min), IsEmpty());
+  cluster.SetForeignLoad(0, 0);
+  cluster.FailOverManager();
+  EXPECT_THAT(cluster.Run(5s), SizeIs(2));
 }
 
 TEST(PrimaryBalancerTest, ThePrimaryZoneTakesAllPrimariesOneAtATime) {
