@@ -1,5 +1,7 @@
 #include "backup/client.h"
 
+#include <chrono>
+#include <optional>
 #include <thread>
 
 namespace snapshard::backup {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(30);
 constexpr int kMaxAttemptCount = 10;
+// During a long outage, 57P03 comes without a wait, so a count of attempts would not span it.
+constexpr Duration kOutageTimeout = std::chrono::minutes(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
 bool IsUnavailable(const Error& error) {
@@ -94,12 +98,18 @@ Status AddContext(const Status& status, std::string_view context) {
 }
 
 Status RunWithRetries(const std::function<Status()>& run) {
-  for (int attempt = 1;; ++attempt) {
+  using Clock = std::chrono::steady_clock;
+  std::optional<Clock::time_point> outage_start_time;
+  for (int conflict_count = 0;;) {
     Status status = run();
-    const bool is_retryable = status.HasCode(sql_state::kSerializationFailure) ||
-                              status.HasCode(sql_state::kDeadlockDetected) ||
-                              status.HasCode(sql_state::kCannotConnectNow);
-    if (!is_retryable || attempt == kMaxAttemptCount) return status;
+    if (status.HasCode(sql_state::kCannotConnectNow)) {
+      if (!outage_start_time) outage_start_time = Clock::now();
+      if (Clock::now() - *outage_start_time >= kOutageTimeout) return status;
+    } else {
+      const bool is_retryable = status.HasCode(sql_state::kSerializationFailure) ||
+                                status.HasCode(sql_state::kDeadlockDetected);
+      if (!is_retryable || ++conflict_count == kMaxAttemptCount) return status;
+    }
     std::this_thread::sleep_for(kRetryDelay);
   }
 }
