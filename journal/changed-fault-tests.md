@@ -298,3 +298,16 @@ Model-run, by a tester that did not write the first three changes, but wrote the
 | `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Not checked independently. It flips a bit of the same block |
 | `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Not checked independently. The limits and the assertions are unchanged |
 | `change_feed/repeated_unsent_truncation_exceeds_catalog_limit` | Its consumer has no `wal_sender_timeout`, because it is silent during each case | Not checked independently. The workload and the assertions are unchanged |
+
+## Partial failures, slow hosts and pacing
+
+Model-run, by a tester that did not write the changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `--force` in `test_status_start_and_stop_handle_paused_and_dead_nodes` and in four regression scripts | `cluster stop` now checks the quorum | Model-run: as strict, by reading. `--force` is the old command, and the test also asserts the refusal |
+| The simulation's fault `throttle`, and `Endpoint::CheckHeartbeat()` | A node that ran since the last check is not silent | Model-run: as strict, by reading. A lasting pause still closes a link, at most one check later |
+| `FailureDetectorExpiresSessionsByTheirLastSignal` | It skips `RecordOverdueTime` | Model-run: weaker at first, because it skipped every other command. It now skips only that one |
+| `TurnPacerTest` and `PollingPolicyTest` | Merged into `PacingPolicyTest` | Model-run: as strict on the policies, by reading. One assertion is gone: that `CountRunnableThreads()` can read `/proc/loadavg` |
+| `AdmissionControlTest`, `primary_placement_test.cc` | The limit of running statements is gone; a type was renamed | Model-run: as strict for what remains, by reading. The work on slow hosts changed nothing in `tests/faults` or `tests/regressions` |
+| `PrimaryMoveTest.SeverePausesMoveAPrimaryWithinSeconds` | The interruptions of the pauses were shortened from 400 to 250 ms | Model-run: weaker than its first form. It is a new test, and no test covers longer interruptions |

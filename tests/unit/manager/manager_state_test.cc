@@ -340,8 +340,8 @@ TEST_F(ManagerStateTest, FailureDetectorExpiresSessionsByTheirLastSignal) {
   for (auto time = kTickInterval; time < 10s; time += kTickInterval) {
     detector.RecordSessionActivity(active);
     for (const Command& command : detector.Tick(state_)) {
-      if (const auto* expiry = std::get_if<ExpireSession>(&command))
-        expiry_times.emplace(expiry->session_id, time);
+      if (!std::holds_alternative<RecordOverdueTime>(command))
+        expiry_times.emplace(std::get<ExpireSession>(command).session_id, time);
       Apply(command);
     }
   }

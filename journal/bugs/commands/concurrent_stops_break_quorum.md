@@ -1,0 +1,13 @@
+# Two `cluster stop` commands at once can stop two members of one group
+
+Found by a model-run test of the quorum check. Release 0.5.0 has no check at all.
+
+- Severity: promise. The group is out until a member starts again, and nothing is lost
+- Trigger: a tool that runs `cluster stop` on several hosts in parallel
+- Expected: one command refuses.
+- Got: both exit with 0, in 5 of 10 attempts.
+- Cause: each command reads the members' status and then sends SIGTERM. Nothing reserves the right to stop.
+
+Open. A file lock would cover only members on one machine. The group's primary has to grant one stop at a time, which needs a new request.
+
+Test: `tests/regressions/commands/concurrent_stops_break_quorum.py`.
