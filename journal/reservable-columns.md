@@ -43,3 +43,17 @@ With 64 clients, a million accounts and no delay, `skewed_accounts.py --reservab
 - A transfer with a fee has two more statements than one without, and prepares its contended group after the others have voted. By the count of round trips, that bounds the ratio at 0.8 to 0.86.
 - `RETURNING`, `ON CONFLICT DO UPDATE`, `id IN (...)`, `coalesce(column, 0) + 1` and tables with row-level update triggers take the exclusive lock.
 - An admission evaluates the condition of each holder that has one, so its cost grows with the conditional debits in flight on that row.
+
+## Independent test (model-run)
+
+A model that had not written the code read it and ran these with scripts of its own, which are not in the repository. It found no fault.
+
+| Test | Size | Oracle |
+|---|---|---|
+| Histories of transfers on 6 hot rows, 3 of them near zero. Four had kills, pauses and switchovers, three of those a resize, and five had DDL | 9 runs, 90 to 300 clients, 130,000 acknowledged commits | Each acknowledged and refused transfer against the ledger, and the total in each snapshot. In 8 runs each old and new row of the change feed, and in one a standby cluster |
+| One session with savepoints, cursors, triggers, cascades, `MERGE`, `ON CONFLICT`, partitions and DDL | 216 seeds, 32,000 statements, 6,000 increments | The results and the change feed of an undeclared table |
+| Up to three open increments under random types, domains, constraints and conditions | 534 schemas, 1,949 groups of two or three admitted together | Each order succeeds on an undeclared table, and the final rows are equal |
+| Random lock orders and modes, pipelines and large transactions, without `lock_timeout` | 31,000 commits | Exact balances, and no transaction over 6 s |
+| `RandomIncrementTest` | Seeds 7000 to 7239 of its three tests | Its checker |
+
+Not tested: network partitions between real processes, and the promotion of a standby cluster.
