@@ -55,6 +55,15 @@ Three alternating runs of 5 to 7 s, each after `VACUUM FULL` with that binary. "
 So the bound costs a third of the peak when no cache holds the filters: each uniqueness check of a random key then reads a partition from the disk. The old build used 70 MB more in those runs.
 What stands in the way is the fixed quarter of the cache that RocksDB gets, and that a check waits for each level's read in turn.
 
+A later model-run test tried to win that back, at half the size: 1 GB, 312,000 accounts and `cache_size_mb = 64`, evicted, on 6 cores, in alternating runs of 5 s on one store. Each row is one change by itself.
+
+| Change | Closed loop, thousand/s | Page cache misses for each commit | Verdict |
+|---|---|---|---|
+| None | 6.5, 6.6, 6.4, 6.4, 6.2 | 1.4 to 2.3 | |
+| **A non-blocking call issues no read after its first miss** | 7.3, 6.5, 7.1, 7.2, 6.7 | 0.9 to 1.3 | Chosen, for 8%. RocksDB ignores the miss of a filter, and started a disk read of the index or a data block that the blocking call then did not need |
+| 95% of the block cache for high priority, instead of half | 6.4, 7.1, 7.5 | 1.8 to 2.2 | Not kept. It leaves data blocks almost no room, and its worst run gained nothing |
+| Half of the cache for RocksDB, instead of a quarter | 9.1, 7.4, 8.0 | 0.5 to 1.1 | Not kept. It gains 27% where the filters then fit, but takes a third of the row cache from every store, which was not measured. A share that follows the misses would avoid that |
+
 Three things in RocksDB 9.10 were not as expected:
 
 - It reads the whole tail of a file, with every partition, when it opens it, unless the file's `Prefetch()` succeeds. Ours now does for a large tail, and reads nothing.

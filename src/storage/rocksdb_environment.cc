@@ -29,6 +29,9 @@ Counter page_cache_miss_counter("store_page_cache_misses_total",
 constexpr size_t kMaxTailReadSize = size_t{64} << 10;
 
 thread_local bool is_page_cache_only = false;
+// RocksDB ignores the miss of a filter, and continues with the index. Each further miss would start
+// a disk read that the blocking repetition rarely needs.
+thread_local bool has_page_cache_miss = false;
 
 IOStatus ConvertErrno(const std::string& path) {
   const int error_number = errno;
@@ -44,9 +47,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext*) const override {
+    *result = {scratch, 0};
+    if (is_page_cache_only && has_page_cache_miss) return IOStatus::Busy();
     const FileReadScope read_scope;
     read_counter.Increment();
-    *result = {scratch, 0};
     // A readahead can extend past the end, where a non-blocking read would always fail.
     size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
     while (result->size_ < size) {
@@ -57,6 +61,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       // Any failure, and a result of 0 that RWF_NOWAIT can give, is left to the blocking read.
       if (count <= 0 && is_page_cache_only) {
         page_cache_miss_counter.Increment();
+        has_page_cache_miss = true;
         return IOStatus::Busy();
       }
       if (count == 0) break;
@@ -191,6 +196,6 @@ std::unique_ptr<rocksdb::Env> CreateRocksDbEnvironment(TableFileHooks hooks) {
 }
 
 PageCacheOnlyScope::PageCacheOnlyScope(bool is_enabled) { is_page_cache_only = is_enabled; }
-PageCacheOnlyScope::~PageCacheOnlyScope() { is_page_cache_only = false; }
+PageCacheOnlyScope::~PageCacheOnlyScope() { is_page_cache_only = has_page_cache_miss = false; }
 
 }  // namespace snapshard

@@ -19,7 +19,12 @@ class LargeStoreTest : public testing::Test {
     const RocksDbOptions options{
         .cache_size = kCacheSize,
         .read_file =
-            [this](int descriptor, const iovec* buffers, int count, off_t offset, int /*flags*/) {
+            [this](int descriptor, const iovec* buffers, int count, off_t offset, int flags) {
+              if (flags == RWF_NOWAIT) {
+                ++non_blocking_read_count_;
+                errno = EAGAIN;
+                return ssize_t{-1};
+              }
               read_size_ += buffers->iov_len;
               return preadv(descriptor, buffers, count, offset);
             },
@@ -53,6 +58,7 @@ class LargeStoreTest : public testing::Test {
 
   TemporaryDirectory directory_{kMemoryDirectory};
   std::atomic<uint64_t> read_size_ = 0;
+  int non_blocking_read_count_ = 0;  // Each of them misses the page cache.
   std::shared_ptr<rocksdb::Cache> block_cache_;
 };
 
@@ -78,6 +84,20 @@ TEST_F(LargeStoreTest, OptionsOfTheLastReleaseReadPartitions) {
   WriteEvenKeys(*OpenStore());
   const auto store = OpenStore(/*has_partitions=*/false);
   EXPECT_LT(CheckPointReads(*store), 16 << 10);
+}
+
+TEST_F(LargeStoreTest, NonBlockingReadEndsAtTheMissOfAFilter) {
+  WriteEvenKeys(*OpenStore());
+  const auto store = OpenStore();
+  std::string value;
+  for (const int number : {1, kKeyCount}) {
+    non_blocking_read_count_ = 0;
+    const std::string key = FormatKey(number);
+    EXPECT_TRUE(
+        IsWouldBlock(store->Read(Keyspace::kRows, key, ReadMode::kNonBlocking, value).GetStatus()));
+    EXPECT_EQ(non_blocking_read_count_, 1);
+    EXPECT_EQ(*store->Read(Keyspace::kRows, key, ReadMode::kBlocking, value), number % 2 == 0);
+  }
 }
 
 TEST(PartitionScrubTest, FindsDamageToEachByteOfTheFiltersAndIndexes) {
