@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "storage/cache_record.h"
+#include "storage/page_table.h"
 #include "storage/row_cache.h"
 #include "unit/storage/faulty_store.h"
 
@@ -175,6 +176,26 @@ TEST_P(DeletedRowsTest, ConcurrentPollsNeverSeeADeletedRow) {
   }
   OpenStore();
   Poll();
+}
+
+// Two readers have read the same chunk from the store, and the second one installs it late.
+TEST(HiddenDeletionTest, LateInstallationDoesNotRestoreTheRow) {
+  PageTable table(/*page_size=*/2048, /*capacity=*/size_t{1} << 20);
+  KeyRange range{"queue", "queuf"};
+  const std::string key = FormatKey(0);
+  std::string stored_row;
+  CacheRecord{key, "message"}.AppendTo(stored_row);
+  std::string deletion;
+  CacheRecord{key, std::nullopt, /*is_dirty=*/true}.AppendTo(deletion);
+  const uint64_t generation = table.GetGeneration();
+  table.Install(range, stored_row, generation);
+  table.Put(deletion);
+  std::string records;
+  for (int count = 0; count < 2; ++count) table.CopyRecords(range, /*page_count=*/2, records);
+  ASSERT_EQ(records, "") << "the first scan must hide the deletion";
+  table.Install(range, stored_row, generation);
+  std::string value;
+  EXPECT_EQ(table.Find(key, value), PageTable::Presence::kAbsent);
 }
 
 INSTANTIATE_TEST_SUITE_P(CacheStates, DeletedRowsTest,
