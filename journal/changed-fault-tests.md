@@ -292,6 +292,10 @@ Model-run, by a tester that did not write the first three changes, but wrote the
 
 | Test | Change | Verdict |
 |---|---|---|
+| `FaultInjector::InterruptSeeding()` | One more fault, while a download exists | Model-run: stricter, by reading. No other fault or deadline has changed, but seeds draw differently |
+| The simulation's `max_seeding_bytes_per_second` | 32 segments a second | Model-run: as strict, by reading. Downloads last longer, within the same deadlines |
+| `FaultyStore` | Partitions of 32 bytes | Model-run: as strict, by reading. The same assertions now cover several partitions of each filter and index |
+| `HashingMember` | Optional table files, and an optional delay of the installation | Model-run: stricter, by reading. It also checks that an installed directory has exactly the files of one checkpoint |
 | `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
 | `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
 | The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |

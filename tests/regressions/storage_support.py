@@ -247,6 +247,20 @@ def generate_text(size):
     return os.urandom(size // 2).hex()
 
 
+def insert_documents(cluster, size_mb):
+    """Commits size_mb transactions of 1 MB each, and leaves the members time to store them."""
+    with support.connect(cluster.urls[0]) as connection:
+        connection.execute("CREATE TABLE documents (id serial PRIMARY KEY, body text)")
+        for _ in range(size_mb):
+            connection.execute("INSERT INTO documents (body) SELECT %s FROM generate_series(1, 100)", [generate_text(10_000)])
+    time.sleep(2)
+
+
+def get_read_size(node):
+    """Returns the bytes that the node's process has requested with read calls."""
+    return int(Path(f"/proc/{node['pid']}/io").read_text().split()[1])
+
+
 def list_shard_ids(connection, table, group):
     """Returns the integers of the table's first column on one group."""
     with connection.cursor().copy(f"COPY {table} TO STDOUT (SHARD {group})") as copy:

@@ -1,0 +1,31 @@
+"""While one member is down, a restart of another one reads all of the log that is retained for it, and the group accepts no write until then.
+
+Open: see docs/known-issues.md.
+Severity: long wait
+Trigger: two ordinary faults
+Promise: P5
+Expected: a start reads about store_flush_mb of the log.
+Got: it reads every segment. The retained log grows to the size of the store, up to 32 GiB, and further while a member is catching up.
+Cause: OpenLog() in src/replication/log_recovery.cc builds the index of the log from all frames.
+"""
+
+import storage_support
+import support
+
+SIZE_MB = 100
+
+
+def reproduce(is_control):
+    with support.start_cluster(group_count=1, coordinator_count=1, store_flush_mb=1) as cluster:
+        if not is_control:
+            storage_support.kill_node(cluster, "data-0-2")
+        storage_support.insert_documents(cluster, SIZE_MB)
+        storage_support.kill_node(cluster, "data-0-1")
+        cluster.run_command("start", "data-0-1")
+        read_size = storage_support.get_read_size(storage_support.get_node(cluster, "data-0-1"))
+        summary = f"the start read {read_size >> 20} MiB after {SIZE_MB} MB of writes"
+        print(summary)
+        return [summary] if read_size > SIZE_MB * 10**6 else []
+
+
+support.run_reproduction(reproduce)
