@@ -274,6 +274,8 @@ Each is model-run, by a tester that did not write the change.
 | `BaseBackupTest`, `SegmentRepairTest` | The branches and one test for version 4 are gone | As strict for every version that can be active |
 | The archive scripts that start before `raise-version` | They start at version 5 | The same assertions. The bugs that only version 4 had can no longer show |
 | `upgrades/prepared_statement_ignores_raised_version` | It starts at version 5 | Weaker at first: neither of its results changes with version 6. It now also checks one that does |
+| `upgrades/prepared_statement_ignores_raised_version`, with its query on the collation `C` | An added check | Stricter, by reading: the earlier assertions remain, and the prepared query must be false before the raise and true after it |
+| `RandomTrialTest` | It skips three assertions on plans below cluster version 6 | As strict, by reading: trials need version 6, which is the default, and version 5 has the same reports, faults and seeds |
 
 ## The restructured transaction layer
 

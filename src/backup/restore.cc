@@ -232,6 +232,10 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
                   const std::vector<std::string>& initial_statements, bool has_other_data,
                   RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
+  // A server of cluster version 6 adds this statement, which applies to the whole schema.
+  constexpr std::string_view kLetterCaseSetting = "SET snapshard.legacy_letter_case = off";
+  if (std::ranges::count(manifest.statements_after_data, kLetterCaseSetting) > 0)
+    RETURN_IF_ERROR(clients.front().Query(kLetterCaseSetting).GetStatus());
   const ExistingRoles existing_roles(initial_statements, has_other_data);
   auto statements = existing_roles.FilterStatements(manifest.statements_before_data);
   auto last_statements = existing_roles.FilterStatements(manifest.statements_after_data);

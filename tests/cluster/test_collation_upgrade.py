@@ -19,11 +19,33 @@ TABLE = """
     CREATE INDEX ON {0} (convert_code(code));
     CREATE TRIGGER tag BEFORE INSERT ON {0} FOR EACH ROW WHEN (NEW.code ILIKE 'Ü')
         EXECUTE FUNCTION add_tag();
-    INSERT INTO {0} VALUES (1, 'é', 'é')"""
+    INSERT INTO {0} VALUES (1, 'é', 'é');
+    CREATE TABLE {0}_clauses (id int, code text COLLATE "C", portable text COLLATE "POSIX",
+        CONSTRAINT combined CHECK (upper(code COLLATE "C" || portable) <> 'Ö'),
+        CONSTRAINT inlined CHECK (convert_with_clause(code) <> 'Ä'));
+    CREATE UNIQUE INDEX ON {0}_clauses (id, convert_with_clause(code));
+    INSERT INTO {0}_clauses VALUES (1, 'É')"""
 FUNCTIONS = """
     CREATE FUNCTION convert_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+    CREATE FUNCTION convert_with_clause(text) RETURNS text LANGUAGE sql IMMUTABLE
+        AS 'SELECT upper($1 COLLATE "C")';
     CREATE FUNCTION add_tag() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN NEW.tag := 'tagged'; RETURN NEW; END $$"""
+
+
+def check_clauses(connection, table, is_ascii_only):
+    """Checks the expressions for which a backup of release 0.5.0 has COLLATE "C"."""
+    def insert_code(code):
+        """Returns the row count, or the name of the violated check."""
+        try:
+            with connection.transaction(force_rollback=True):
+                return connection.execute(f"""INSERT INTO {table}_clauses VALUES (1, '{code}', '')
+                    ON CONFLICT (id, convert_with_clause(code)) DO NOTHING""").rowcount
+        except psycopg.errors.CheckViolation as error:
+            return error.diag.constraint_name
+
+    expected = [1, 1, 1] if is_ascii_only else [0, "combined", "inlined"]
+    assert [insert_code(code) for code in "éöä"] == expected
 
 
 def check_table(connection, table, is_ascii_only):
@@ -49,11 +71,14 @@ def check_table(connection, table, is_ascii_only):
         assert f"{table}_lower_idx" in str(connection.execute(f"EXPLAIN {query}").fetchall())
 
 
-def check_cluster(cluster, has_new_table=True):
+def check_cluster(cluster, has_new_table=True, keeps_old_bodies=True):
     connection = cluster.connect()
+    if keeps_old_bodies:
+        check_clauses(connection, "old_codes", is_ascii_only=False)
     check_table(connection, "old_codes", is_ascii_only=False)
     if has_new_table:
         check_table(connection, "new_codes", is_ascii_only=True)
+        check_clauses(connection, "new_codes", is_ascii_only=True)
     assert connection.execute("SELECT upper(code) FROM old_codes").fetchone() == ("é",)
     cluster.run("verify")
 
@@ -88,12 +113,17 @@ def test_stored_expressions_keep_their_letter_case(tmp_path, start_cluster, post
     for name, setting in [("old", "on"), ("new", "off")]:
         load_dump = [*psql, "-c", f"SET snapshard.legacy_letter_case = {setting}",
                      "--file", tmp_path / name / "dump.sql", url]
-        for load in (lambda: run_snapshard("restore", "--url", url, tmp_path / name / "backup"),
-                     lambda: subprocess.run(load_dump, check=True)):
-            load()
-            check_cluster(target, has_new_table=name == "new")
-            target.connect().execute("""DROP TABLE IF EXISTS old_codes, new_codes;
-                                        DROP FUNCTION convert_code, add_tag""")
+        for is_dump in False, True:
+            if is_dump:
+                subprocess.run(load_dump, check=True)
+            else:
+                run_snapshard("restore", "--url", url, tmp_path / name / "backup")
+            # A dump has no inlined bodies, so they are bound again under `setting`.
+            check_cluster(target, has_new_table=name == "new",
+                          keeps_old_bodies=not is_dump or setting == "on")
+            target.connect().execute("""
+                DROP TABLE IF EXISTS old_codes, old_codes_clauses, new_codes, new_codes_clauses;
+                DROP FUNCTION convert_code, convert_with_clause, add_tag""")
 
     with psycopg.connect(postgresql_url, autocommit=True) as connection:
         connection.execute("CREATE ROLE snapshard")

@@ -36,7 +36,11 @@ Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& oper
         value, resolver_.Coerce(RefreshParameter(value), field.type, CoercionContext::kExplicit));
     names.push_back(field.name);
   }
-  return MakeRow(std::move(values), names);
+  ExpressionPtr row = MakeRow(std::move(values), names);
+  for (const NamedColumn& field : definition.fields)
+    collations_.push_back({FindCollationId(field.collation)});
+  PopFieldCollations(row);
+  return row;
 }
 
 Result<bool> StatementBinder::ExpandArrayElement(const Scope& scope, const ast::Expression& node,
@@ -50,17 +54,19 @@ Result<bool> StatementBinder::ExpandArrayElement(const Scope& scope, const ast::
   } else if (const auto* cast = node.GetIf<ast::Cast>(); cast != nullptr && access_->is_strict) {
     ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type));
     for (size_t index = 0; type != nullptr && index < type->fields.size(); ++index)
-      element_fields.push_back(
-          {type->fields[index].name, MakeConstant({}, type->fields[index].type)});
+      element_fields.push_back({.name = type->fields[index].name,
+                                .expression = MakeConstant({}, type->fields[index].type),
+                                .collation = {FindCollationId(type->fields[index].collation)}});
   }
   if (element_fields.empty()) return false;
   const ExpressionPtr element = columns.back().expression;
   columns.pop_back();
   for (size_t index = 0; const NamedExpression& field : element_fields)
     columns.push_back(
-        {field.name,
-         AddProjection(scope, field.name, MakeRecordField(element, index++, field.expression->type),
-                       fields)});
+        {.name = field.name,
+         .expression = AddProjection(
+             scope, field.name, MakeRecordField(element, index++, field.expression->type), fields),
+         .collation = field.collation});
   return true;
 }
 

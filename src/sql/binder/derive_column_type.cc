@@ -126,7 +126,7 @@ bool StatementBinder::HasAsciiOperands(size_t first_index) const {
       DeriveCollation(TypeId::kText, std::span(collations_).subspan(first_index));
   if (input.id <= Collation::Id::kDefault || !uses_ascii_variants_ || GetActiveClusterVersion() < 6)
     return false;
-  return input.is_explicit || !keeps_domain_casts_ || !access_->uses_legacy_letter_case;
+  return !keeps_domain_casts_ || !access_->uses_legacy_letter_case;
 }
 
 ExpressionPtr StatementBinder::ApplyOperandCollation(ExpressionPtr call, size_t first_index) const {

@@ -5,9 +5,24 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/printed_collations.h"
 #include "sql/catalog/routine_calls.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
+namespace {
+
+ExpressionPtr SelectUnicodeVariants(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
+    const FunctionDefinition* variant = FindUnicodeVariant(node->function.definition);
+    if (variant == nullptr) return nullptr;
+    Expression copy = *node;
+    copy.function.definition = variant;
+    for (ExpressionPtr& argument : copy.arguments) argument = SelectUnicodeVariants(argument);
+    return MakeExpression(std::move(copy));
+  });
+}
+
+}  // namespace
 
 Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call) {
   const RoutineDefinition& routine = *call.routine;
@@ -62,6 +77,8 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
   if (!bound.IsOk() || *bound == nullptr ||
       (*bound)->Has(Expression::kCoordinatorOnly | Expression::kVolatile))
     return error;
+  if (!uses_ascii_variants_ || (keeps_domain_casts_ && access_->uses_legacy_letter_case))
+    bound = SelectUnicodeVariants(*bound);
   ExpressionPtr body = RewriteExpression(*bound, [&](const ExpressionPtr& node) {
     return node->kind == ExpressionKind::kParameter ? call.inputs[node->index / 2] : nullptr;
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine_format.h"
 #include "sql/functions/ascii_variants.h"
 
 namespace snapshard::sql {
@@ -49,6 +50,9 @@ class ClauseWriter {
 
   // An explicit collation that reaches a parent is always C, so two operands never conflict.
   Output Rewrite(const ExpressionPtr& node, bool is_root) const {
+    if (node->kind == ExpressionKind::kCall &&
+        node->function.definition->name == kSavedCallFunctionName)
+      return RewriteSavedCall(node, is_root);
     std::vector<ExpressionPtr> arguments = node->arguments;
     const auto operands =
         std::span(arguments).subspan(IsRoutineCall(*node) || IsInlinedCall(*node) ? 2 : 0);
@@ -78,6 +82,16 @@ class ClauseWriter {
   }
 
  private:
+  // Its first argument must remain a call, so a clause around that goes around `node`.
+  Output RewriteSavedCall(const ExpressionPtr& node, bool is_root) const {
+    Output output = Rewrite(node->arguments[0], is_root);
+    const bool has_clause = !IsInlinedCall(*output.expression);
+    const ExpressionPtr call = has_clause ? output.expression->arguments[0] : output.expression;
+    output.expression = ReplaceArguments(node, {call, node->arguments[1]});
+    if (has_clause) output.expression = AddClause(output.expression, /*is_ascii_only=*/true);
+    return output;
+  }
+
   bool needs_explicit_clauses_;
   absl::FunctionRef<bool(const Expression&)> has_ascii_collation_;
 };

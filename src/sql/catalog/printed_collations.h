@@ -18,8 +18,8 @@ bool UsesAsciiVariant(const Expression& expression);
 // result can only be printed. `has_ascii_collation` tells whether a node, such as a column, has a
 // collation of its own that selects the ASCII variants.
 //
-// With an empty search path, as in a backup, each ASCII variant gets a clause, so that the text
-// does not depend on AccessContext::uses_legacy_letter_case.
+// With an empty search path, as in a backup, each ASCII variant gets a clause, by which
+// DumpSchema() detects it.
 ExpressionPtr AddCollateClauses(const ExpressionPtr& expression, const AccessContext& access,
                                 absl::FunctionRef<bool(const Expression&)> has_ascii_collation);
 

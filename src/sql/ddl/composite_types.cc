@@ -1,5 +1,6 @@
 // CREATE TYPE AS (...), and the ALTER TYPE of its fields.
 
+#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -59,6 +60,7 @@ Status DdlEditor::ChangeField(UserTypeDefinition& type, const ast::AlterTableAct
                      R"(field "{}": a user-defined type is not supported within a composite type)",
                      name);
   field->type = column.type;
+  if (GetActiveClusterVersion() >= 6) field->collation = column.collation;
   return CheckColumnType(name, column.type);
 }
 

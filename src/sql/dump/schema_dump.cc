@@ -1,8 +1,11 @@
 #include "sql/dump/schema_dump.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <set>
 
+#include "common/cluster_version.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
@@ -163,6 +166,7 @@ class SchemaDumper {
   }
 
   SchemaDump Finish(const std::string& administrator) && {
+    if (MayUseAsciiVariants()) after_.emplace_back("SET snapshard.legacy_letter_case = off");
     std::ranges::copy(DumpStoredSettings(catalog_), std::back_inserter(after_));
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
       if (role->can_login)
@@ -173,7 +177,8 @@ class SchemaDumper {
       std::vector<DumpedStatement> statements;
       for (std::string& text : texts) {
         DumpedStatement& statement = statements.emplace_back(DumpedStatement{std::move(text)});
-        if (statement.sql.starts_with("SELECT setval(")) continue;
+        if (statement.sql.starts_with("SELECT setval(") || statement.sql.starts_with("SET "))
+          continue;
         if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk()) {
           statement.error = status.GetError().message;
         } else if (auto entry = violation_queries_.extract(statement.sql)) {
@@ -186,6 +191,17 @@ class SchemaDumper {
   }
 
  private:
+  // The text of an ASCII variant has a COLLATE clause, unless it is in an inlined routine's body.
+  bool MayUseAsciiVariants() const {
+    const auto has_clause = [](const std::string& text) {
+      return absl::StrContains(text, " COLLATE ");
+    };
+    return GetActiveClusterVersion() >= 6 &&
+           (std::ranges::any_of(before_, has_clause) || std::ranges::any_of(after_, has_clause) ||
+            std::ranges::count(catalog_.List<RoutineDefinition>(), Volatility::kImmutable,
+                               &RoutineDefinition::volatility) > 0);
+  }
+
   std::string FormatName(const OwnedObject& object) const {
     return FormatQualifiedName(catalog_, object);
   }

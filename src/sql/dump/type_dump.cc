@@ -16,8 +16,10 @@ void DumpType(const Catalog& catalog, const UserTypeDefinition& type, TableState
   if (type.IsComposite()) {
     std::vector<std::string> fields;
     fields.reserve(type.fields.size());
-    for (const NamedColumn& field : type.fields)
+    for (const NamedColumn& field : type.fields) {
       fields.push_back(QuoteIdentifier(field.name) + " " + field.type.ToSql());
+      if (!field.collation.empty()) fields.back() += " COLLATE " + QuoteIdentifier(field.collation);
+    }
     statements.creation.push_back(
         fmt::format("CREATE TYPE {} AS ({})", name, fmt::join(fields, ", ")));
     return;

@@ -1,6 +1,7 @@
 #include "sql/routine/interpreter.h"
 
 #include "common/query_memory.h"
+#include "sql/binder/binder.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
@@ -402,8 +403,10 @@ class Interpreter {
     const Row& elements = array.value.AsArray().elements;
     const LoopOrigin origin{variables_.GetType(loop.targets[0].variable), catalog_};
     for (size_t index = 0; index < elements.size() && flow_ == Flow::kNext; ++index) {
-      CO_RETURN_IF_ERROR(
-          AssignLoopTargets(loop, {elements[index], array.type.GetElementType()}, origin));
+      TypedValue element{.value = elements[index],
+                         .type = array.type.GetElementType(),
+                         .ascii_only_indexes = array.ascii_only_indexes};
+      CO_RETURN_IF_ERROR(AssignLoopTargets(loop, std::move(element), origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
     co_return !elements.empty();
@@ -694,6 +697,8 @@ class Interpreter {
     QueryRequest request{.index = index, .inputs = GetInputs(index), .max_row_count = 2};
     if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs)) {
       CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*expression, request.inputs));
+      value.ascii_only_indexes = variables_.ListAsciiOnlyFields(
+          *expression, program_.queries[index], request.inputs, *catalog_);
       if (expression->kind == ExpressionKind::kRow && !MayReadFields(request)) {
         value.field_domain_ids = std::span<const ObjectId>();
         value.may_copy_variable =
@@ -707,7 +712,25 @@ class Interpreter {
                           result.types.size());
     if (result.row_count > 1)
       co_return MakeError(sql_state::kCardinalityViolation, "query returned more than one row");
-    co_return GetColumn(result, 0);
+    CO_ASSIGN_OR_RETURN(TypedValue value, GetColumn(result, 0));
+    if (value.type.id == TypeId::kRecord) value.ascii_only_indexes = ListAsciiOnlyFields(index);
+    co_return value;
+  }
+
+  // For an expression that ran as a query, such as a call that needed a new snapshot.
+  std::vector<size_t> ListAsciiOnlyFields(QueryIndex index) {
+    const Query& query = program_.queries[index];
+    const auto* node = query.node->GetIf<ast::Query>();
+    if (node == nullptr) return {};
+    const QueryInputs inputs = GetInputs(index);
+    const VariableNames names = ListVariableNames(program_, query, inputs);
+    const Result<ExpressionPtr> expression =
+        BindSimpleQuery(*node, {.catalog = *catalog_,
+                                .access = host_.GetAccessContext(),
+                                .parameter_types = inputs.types,
+                                .variables = &names});
+    if (!expression.IsOk() || *expression == nullptr) return {};
+    return variables_.ListAsciiOnlyFields(**expression, query, inputs, *catalog_);
   }
 
   // A missing condition holds.

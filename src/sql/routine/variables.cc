@@ -1,8 +1,10 @@
 #include "sql/routine/variables.h"
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/routine/type_changes.h"
 #include "sql/types/container_text.h"
 
@@ -42,6 +44,14 @@ Result<Value> ConvertRow(const TypedValue& row, const DataType& target, const Ca
     record.names.push_back(field.name);
   }
   return MakeRecord(std::move(record));
+}
+
+std::vector<size_t> ListAsciiOnlyIndexes(const DataType& row_type) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < row_type.fields.size(); ++index) {
+    if (row_type.fields[index].is_ascii_only) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 size_t FindField(const Record& record, const std::string& name) {
@@ -146,6 +156,45 @@ bool Variables::IsAsciiOnly(const Target& target) const {
   });
 }
 
+std::vector<size_t> Variables::ListAsciiOnlyFields(const Expression& expression, const Query& query,
+                                                   const QueryInputs& inputs,
+                                                   const Catalog& catalog) const {
+  if (expression.type.id != TypeId::kRecord) return {};
+  if (expression.kind == ExpressionKind::kParameter) {
+    if (expression.index >= query.references.size()) return {};
+    const Target& target = query.references[expression.index].target;
+    if (!target.field.empty()) return {};
+    const Slot& slot = slots_[target.variable];
+    return slot.type.fields.empty() ? slot.ascii_only_indexes : ListAsciiOnlyIndexes(slot.type);
+  }
+  if (IsRoutineCall(expression)) {
+    const auto* routine =
+        catalog.Find<RoutineDefinition>(expression.arguments[0]->value.AsInteger());
+    if (routine == nullptr) return {};
+    return ListAsciiOnlyIndexes(GetResultType(catalog, *routine));
+  }
+  std::vector<size_t> indexes;
+  if (expression.kind == ExpressionKind::kRow) {
+    // A cast gives the fields names, and the collations of its type.
+    for (size_t index = 0; expression.value.IsNull() && index < expression.arguments.size();
+         ++index) {
+      const Expression& field = *expression.arguments[index];
+      if (field.kind == ExpressionKind::kParameter &&
+          std::ranges::count(inputs.ascii_only_indexes, field.index) > 0)
+        indexes.push_back(index);
+    }
+    return indexes;
+  }
+  if (expression.kind == ExpressionKind::kCall &&
+      expression.function.definition->name == kRecordFieldFunction)
+    return {};
+  // A subscript, CASE and the like yield a row of their operands.
+  for (const ExpressionPtr& operand : expression.arguments) {
+    if (indexes.empty()) indexes = ListAsciiOnlyFields(*operand, query, inputs, catalog);
+  }
+  return indexes;
+}
+
 TypedValue Variables::Read(const Target& target) const {
   const Slot& slot = slots_[target.variable];
   // SQLSTATE and SQLERRM have no type outside their handler.
@@ -176,8 +225,7 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                        variable.name);
     ASSIGN_OR_RETURN(slot.value, ConvertValue(value, slot.type, catalog, context));
     slot.former_row.reset();
-    slot.ascii_only_indexes.assign(value.ascii_only_indexes.begin(),
-                                   value.ascii_only_indexes.end());
+    slot.ascii_only_indexes = value.ascii_only_indexes;
     return {};
   }
   const Type type = Read(target).type;
@@ -304,6 +352,8 @@ QueryInputs Variables::GetInputs(const Query& query) const {
     const DataType& type = slots_[reference.target.variable].type;
     for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size();
          ++field_index) {
+      if (type.fields[field_index].is_ascii_only)
+        inputs.ascii_only_indexes.push_back(inputs.values.size());
       inputs.values.emplace_back();
       inputs.types.push_back(type.fields[field_index].type);
       ast::NameList& names = inputs.expanded_names.emplace_back(reference.names);

@@ -15,8 +15,8 @@ struct TypedValue {
   // Any field can also be a variable of a domain. Such a value satisfies all checks, but can be
   // NULL after an outer join or lag().
   bool may_copy_variable = false;
-  // The fields of a query's row with ResultColumn::is_ascii_only. It refers to the query's result.
-  std::span<const size_t> ascii_only_indexes;
+  // The fields with DataType::is_ascii_only, of a row or of each row of an array.
+  std::vector<size_t> ascii_only_indexes;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
@@ -73,6 +73,10 @@ class Variables {
 
   void AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type);
   QueryInputs GetInputs(const Query& query) const;
+
+  // Returns TypedValue::ascii_only_indexes for the value of `expression`, a part of `query`.
+  std::vector<size_t> ListAsciiOnlyFields(const Expression& expression, const Query& query,
+                                          const QueryInputs& inputs, const Catalog& catalog) const;
 
  private:
   // A row as it was before DDL has changed its columns.

@@ -29,6 +29,18 @@ CREATE FUNCTION convert_new_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN N
 CREATE TRIGGER convert BEFORE INSERT ON words FOR EACH ROW WHEN (upper(NEW.declared) <> 'É') EXECUTE FUNCTION convert_new_row();
 INSERT INTO words (id, declared, plain) VALUES (6, 'é', 'é'), (7, 'É', 'é') RETURNING plain;
 
+-- A field keeps its collation in a record variable and in an array.
+CREATE TYPE word_pair AS (declared text COLLATE "C", plain text);
+CREATE FUNCTION get_word() RETURNS words LANGUAGE sql AS 'SELECT * FROM words WHERE id = 3';
+CREATE FUNCTION convert_copies() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE whole words := get_word(); list word_pair[] := ARRAY[ROW('é', 'é')::word_pair]; found_row record; copy record; BEGIN copy := whole; RETURN NEXT upper(copy.declared) || upper(copy.plain); SELECT plain, declared INTO found_row FROM words WHERE id = 3; copy := found_row; RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := get_word(); RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := list[1]; RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := coalesce(whole, whole); RETURN NEXT upper(copy.declared) || upper(copy.plain); FOREACH copy IN ARRAY list LOOP RETURN NEXT upper(copy.declared) || upper(copy.plain); END LOOP; RETURN QUERY SELECT upper(declared) || upper(plain) FROM unnest(list); END $$;
+SELECT convert_copies();
+CREATE FUNCTION convert_constructed_row() RETURNS text LANGUAGE plpgsql AS $$ DECLARE whole words := get_word(); copy record; BEGIN copy := ROW(whole.declared, whole.plain); RETURN upper(copy.f1) || upper(copy.f2); END $$;
+SELECT convert_constructed_row();
+SELECT upper(declared), upper(plain) FROM unnest(ARRAY[ROW('é', 'é')]::word_pair[]);
+SELECT upper((ROW(plain, declared)::word_pair).declared), upper((ROW(plain, declared)::word_pair).plain) FROM words WHERE id = 3;
+CREATE OR REPLACE FUNCTION convert_new_row() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE copy record; BEGIN copy := NEW; NEW.plain := upper(copy.declared) || upper(copy.plain); RETURN NEW; END $$;
+INSERT INTO words (id, declared, plain) VALUES (8, 'é', 'é') RETURNING plain;
+
 -- Stored expressions.
 CREATE TABLE codes (id int PRIMARY KEY, code text COLLATE "C" CHECK (upper(code) <> 'Ö'), plain text, converted text GENERATED ALWAYS AS (upper(plain COLLATE "C") || convert_in_sql(plain COLLATE "C")) STORED);
 CREATE UNIQUE INDEX ON codes (lower(code));
