@@ -303,7 +303,7 @@ void WriteAttributes(RowWriter& writer) {
                      {"attlen", field.type.GetSize()},
                      {"attnum", ++number},
                      {"atttypmod", field.type.modifier},
-                     {"attcollation", GetCollationId(field.type)}});
+                     {"attcollation", GetCollationId(field.type, field.collation)}});
     }
   }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
