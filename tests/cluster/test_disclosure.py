@@ -172,6 +172,7 @@ def test_no_system_relation_has_a_stored_value_a_verifier_or_an_address(sessions
     assert {("pg_stat_activity",), ("snapshard_nodes",), ("pg_sequences",)} <= set(relations)
     for (name,) in relations:
         sqlstate, output = run_statement(sessions[role], f"TABLE {name}")
-        assert sqlstate == ("42501" if name == "snapshard_backup_steps" else None), name
+        needs_superuser = name in ("snapshard_backup_steps", "snapshard_bucket_load")
+        assert sqlstate == ("42501" if needs_superuser else None), name
         for text in (f"{MARKER} ", f"{MARKER}00", "SCRAM-SHA-256$", "127.0.0.1:"):
             assert text not in str(output), name

@@ -62,8 +62,16 @@ class ResizeTest : public testing::Test {
     cluster_.simulation.RunFor(50ms);
     for (uint16_t index = 0; index < kMemberCount; ++index)
       cluster_.GetNode(GetDataNodeId(source, index)).Kill();
+    outage_start_time_ = cluster_.simulation.GetTime();
     WaitForPhase(ResizePhase::kSwitched);
     cluster_.simulation.RunFor(3s);
+  }
+  // A statement waits until its timeout. Only after 10 s of the outage may it fail at once.
+  void ExpectUnavailable(const std::string& statement) {
+    const std::string reply = client_->RunQuery(statement);
+    const bool may_fail_at_once = cluster_.simulation.GetTime() - outage_start_time_ >= 10s;
+    EXPECT_THAT(reply, testing::ContainsRegex(may_fail_at_once ? "57014|57P03" : "57014"))
+        << statement;
   }
   // Expects that exactly the rows of `t` that `source` had are unavailable until it returns.
   void ExpectOutageOfSourceOnly(GroupId source) {
@@ -76,9 +84,9 @@ class ResizeTest : public testing::Test {
           old_map.GetGroup(sql::GetBucket(sql::Value::FromInteger(id))) != source;
       update_count += is_available ? 1 : 0;
       const auto expect_reply = [&](std::string_view statement, std::string_view reply) {
-        EXPECT_THAT(client_->RunQuery(fmt::format(fmt::runtime(statement), id)),
-                    HasSubstr(is_available ? reply : "57014"))
-            << statement;
+        const std::string text = fmt::format(fmt::runtime(statement), id);
+        if (!is_available) return ExpectUnavailable(text);
+        EXPECT_THAT(client_->RunQuery(text), HasSubstr(reply)) << text;
       };
       expect_reply("SELECT FROM t WHERE id = {}", "SELECT 1;");
       expect_reply("SELECT FROM t WHERE id = ANY ('{{{}}}')", "SELECT 1;");
@@ -87,7 +95,7 @@ class ResizeTest : public testing::Test {
       expect_reply("UPDATE t SET v = 2 WHERE id = {}", "UPDATE 1;");
       EXPECT_THAT(client_->RunQuery("SELECT FROM r"), HasSubstr("SELECT 1;"));
     }
-    EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("57014"));
+    ExpectUnavailable(std::string(kTotals));
     for (uint16_t index = 0; index < kMemberCount; ++index)
       CHECK_OK(cluster_.GetNode(GetDataNodeId(source, index)).Start());
     WaitForPhase(std::nullopt);
@@ -99,6 +107,7 @@ class ResizeTest : public testing::Test {
     return cluster_.ReadKeyspace(GetDataNodeId(group, 0), Keyspace::kRows).size();
   }
 
+  Duration outage_start_time_{};
   SqlCluster cluster_{{.simulation = {.group_count = 2},
                        .data_node = {.spill_threshold = 400,
                                      .export_batch_size = 256,
