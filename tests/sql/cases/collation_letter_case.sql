@@ -31,7 +31,7 @@ INSERT INTO words (id, declared, plain) VALUES (6, 'é', 'é'), (7, 'É', 'é') 
 
 -- A field keeps its collation in a record variable and in an array.
 CREATE TYPE word_pair AS (declared text COLLATE "C", plain text);
-SELECT attname, attcollation FROM pg_attribute a JOIN pg_type t ON a.attrelid = t.typrelid WHERE typname = 'word_pair';
+SELECT attname, attcollation FROM pg_attribute a JOIN pg_type t ON a.attrelid = t.typrelid WHERE typname = 'word_pair' AND pg_type_is_visible(t.oid);
 CREATE FUNCTION get_word() RETURNS words LANGUAGE sql AS 'SELECT * FROM words WHERE id = 3';
 CREATE FUNCTION convert_copies() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE whole words := get_word(); list word_pair[] := ARRAY[ROW('é', 'é')::word_pair]; found_row record; copy record; BEGIN copy := whole; RETURN NEXT upper(copy.declared) || upper(copy.plain); SELECT plain, declared INTO found_row FROM words WHERE id = 3; copy := found_row; RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := get_word(); RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := list[1]; RETURN NEXT upper(copy.declared) || upper(copy.plain); copy := coalesce(whole, whole); RETURN NEXT upper(copy.declared) || upper(copy.plain); FOREACH copy IN ARRAY list LOOP RETURN NEXT upper(copy.declared) || upper(copy.plain); END LOOP; RETURN QUERY SELECT upper(declared) || upper(plain) FROM unnest(list); END $$;
 SELECT convert_copies();
