@@ -301,9 +301,12 @@ Model-run, by a tester that did not write the first three changes, but wrote the
 | `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
 | `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
 | The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |
-| `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Not checked independently. It flips a bit of the same block |
-| `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Not checked independently. The limits and the assertions are unchanged |
-| `change_feed/repeated_unsent_truncation_exceeds_catalog_limit` | Its consumer has no `wal_sender_timeout`, because it is silent during each case | Not checked independently. The workload and the assertions are unchanged |
+| `archive/check_misses_damage_before_upload` | Its pattern for a table file, because partitioned filters changed the prefix compression of the properties | Model-run, by another tester: as strict, by reading. It flips a bit of the same block, and ends with an error if no chunk matches |
+| `test_s3_archive_survives_a_hung_server_and_expires_backups` | It awaits a periodic expiry, and then requests a full base backup, because shared chunks took 44 s to expire | Model-run, by another tester: by reading, the same limits and assertions, and one more. Periodic base backups alone no longer have to free the first one's chunks; `PeriodicOnesShareOnlyStoredAndRecentChunks` bounds their sharing |
+| `change_feed/repeated_unsent_truncation_exceeds_catalog_limit` | Its consumer has no `wal_sender_timeout`, because it is silent during each case | Model-run, by another tester: as strict, by reading. The workload, the assertions and the timeout of 30 s for a read are unchanged |
+| `test_package.py` | It allows OpenSSL's libraries, and gives the demo its own `TMPDIR` | Model-run, by another tester: as strict, by reading. It now requires both libraries and the package's dependency |
+| `ResizeTest::ExpectOutageOfSourceOnly()` | After 10 s of the outage, it accepts `57P03` beside `57014` | Model-run, by another tester: by reading, as strict for the first 10 s and for the available rows. Later it accepts either error, and `GroupBackpressureTest` requires the new one |
+| `test_no_system_relation_has_a_stored_value_a_verifier_or_an_address` | It expects `42501` for the new view `snapshard_bucket_load` | Model-run, by another tester: as strict, by reading |
 
 ## Partial failures, slow hosts and pacing
 

@@ -46,7 +46,9 @@ size_t RecordChange(LocalTransaction& transaction, RowWrite& write, CommandId co
       found->row.change.catalog_index < change.catalog_index) {
     // The two writes can have different routes, so they have no net change.
     BufferFeedRecord(transaction, write,
-                     {.kind = RowChange::Kind::kReplacedWrite, .old_row = Encode(found->row)},
+                     {.kind = RowChange::Kind::kReplacedWrite,
+                      .old_row = Encode(found->row),
+                      .catalog_index = change.catalog_index},
                      command_id);
   } else if (found != nullptr) {
     const RowWrite earlier = found->row;

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -131,14 +132,18 @@ bool HasEndedRoute(const Catalog& old_catalog, const Catalog& catalog,
   });
 }
 
-// Whether a publication would send the earlier writes to `old_table`, a committed table that it did
-// not have, because they were logged for another one. An attached partition keeps its writes.
+// Whether a publication would send the earlier writes to `old_table`, which it did
+// not have, because they were logged for another one. A committed table keeps its writes when it is
+// attached.
 bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
                      const TableDefinition& old_table) {
   const auto* table = catalog.Find<TableDefinition>(old_table.id);
-  if (table == nullptr || table->IsPartitioned() || table->parent_id != old_table.parent_id ||
-      !old_catalog.IsCommitted(table->id) ||
-      (old_table.published_actions == 0 && !old_catalog.GetLoggedWriteState(table->id).is_logged))
+  if (table == nullptr || table->IsPartitioned()) return false;
+  const LoggedWriteState state = old_catalog.GetLoggedWriteState(table->id);
+  const bool is_logged = old_table.published_actions != 0 || state.is_logged;
+  if (old_catalog.IsCommitted(table->id)
+          ? !is_logged || table->parent_id != old_table.parent_id
+          : !(is_logged || state.is_split) || GetActiveClusterVersion() < 6)
     return false;
   return std::ranges::any_of(catalog.ListPublications(), [&](const auto* publication) {
     const auto* old_publication = old_catalog.Find<PublicationDefinition>(publication->id);
@@ -150,9 +155,9 @@ bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
 
 // Marks each table whose keys a consumer can have under the same name as those of a table in
 // `ended_ids`: the partitions of its parent, and the tables that DDL has changed while they were
-// published. Returns those that were not marked yet.
+// published, if `includes_logged_tables`. Returns those that were not marked yet.
 std::vector<ObjectId> SplitTables(const Catalog& old_catalog, const std::set<ObjectId>& ended_ids,
-                                  Catalog& catalog) {
+                                  bool includes_logged_tables, Catalog& catalog) {
   std::set<ObjectId> parent_ids;
   for (const ObjectId id : ended_ids) {
     const ObjectId parent_id = old_catalog.Find<TableDefinition>(id)->parent_id;
@@ -162,7 +167,7 @@ std::vector<ObjectId> SplitTables(const Catalog& old_catalog, const std::set<Obj
   for (const TableDefinition* table : old_catalog.List<TableDefinition>()) {
     LoggedWriteState state = catalog.GetLoggedWriteState(table->id);
     if (state.is_split || table->IsPartitioned() ||
-        !(state.is_logged || ended_ids.contains(table->id) ||
+        !((includes_logged_tables && state.is_logged) || ended_ids.contains(table->id) ||
           parent_ids.contains(table->parent_id)))
       continue;
     state.is_split = true;
@@ -347,6 +352,7 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
       (old_catalog.ListPublications().empty() && catalog_->ListPublications().empty()))
     return;
   IntermediateCatalog intermediate;
+  IntermediateCatalog join_marker;  // See IsJoinMarker() in stream_routes.cc.
   std::set<ObjectId> ended_ids;
   bool is_truncation = false;
   for (const ObjectId id : ListReroutedTables(old_catalog, *catalog_)) {
@@ -354,9 +360,14 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
     const bool is_written = catalog_->GetLoggedWriteState(id).is_written ||
                             transaction->HasWrittenTable(id) ||
                             transaction->HasWrittenTable(old_table->parent_id);
-    if (is_written && (HasEndedRoute(old_catalog, *catalog_, *old_table) ||
-                       HasStartedRoute(old_catalog, *catalog_, *old_table)))
-      ended_ids.insert(id);
+    if (is_written && HasEndedRoute(old_catalog, *catalog_, *old_table)) ended_ids.insert(id);
+    if (is_written && HasStartedRoute(old_catalog, *catalog_, *old_table)) {
+      if (old_catalog.IsCommitted(id)) {
+        ended_ids.insert(id);
+      } else {
+        join_marker.tables.push_back({id});
+      }
+    }
     const bool is_truncated = IsTruncated(old_catalog, *catalog_, id);
     is_truncation |= is_truncated;
     if (is_truncated && old_table->published_actions != 0) {
@@ -365,10 +376,15 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
       intermediate.tables.push_back({id});
     }
   }
+  const bool includes_logged_tables = !ended_ids.empty();
+  for (const auto& entry : join_marker.tables) ended_ids.insert(entry.id);
   intermediate.is_split = !ended_ids.empty();
   if (intermediate.is_split)
-    intermediate.split_table_ids = SplitTables(old_catalog, ended_ids, *catalog_);
-  if (!intermediate.tables.empty())
+    intermediate.split_table_ids =
+        SplitTables(old_catalog, ended_ids, includes_logged_tables, *catalog_);
+  if (!join_marker.tables.empty())
+    catalog_->AddIntermediateCatalog(old_catalog, std::move(join_marker));
+  if (intermediate.is_split || !intermediate.tables.empty())
     catalog_->AddIntermediateCatalog(old_catalog, std::move(intermediate));
   if (is_truncation) catalog_->OmitFromIntermediateCatalogs(old_catalog);
 }

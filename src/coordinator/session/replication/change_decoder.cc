@@ -35,6 +35,22 @@ bool IsSentAsUpdate(const RowChange& change, uint8_t actions) {
                                    (actions & GetAdditionAction(change.is_added_by_update)) != 0);
 }
 
+// Makes a write that precedes the join marker `join_index` of its new table a part of one net
+// change, which inserts the rows that the table had at the join. `replacing_index` is the
+// `catalog_index` of the write that has replaced it, if any. Returns false if it contributes
+// nothing.
+bool MergeWriteBeforeJoin(uint32_t join_index, std::optional<uint32_t> replacing_index,
+                          RowWrite& write) {
+  RowChange& change = write.change;
+  if (change.catalog_index > join_index) return true;
+  change.catalog_index = join_index;
+  // The table is new, so the old row is from this transaction, and may be in a spill.
+  if (change.kind == RowChange::Kind::kCommittedRow) change.kind = RowChange::Kind::kSpilledRow;
+  if (!replacing_index || *replacing_index > join_index) return true;
+  write.value.reset();
+  return change.kind == RowChange::Kind::kSpilledRow;
+}
+
 // Also frees the memory.
 template <typename Container>
 void ResetContainer(Container& container) {
@@ -218,7 +234,7 @@ void ChangeDecoder::AdvancePass() {
     RequirePass(Pass::kSplitUpdates);
   }
   // The last round alone is not worth a pass.
-  if (next_round_ < rounds_.split_indexes.size()) RequirePass(Pass::kLaterRounds);
+  if (next_round_ < rounds_.GetLastRound()) RequirePass(Pass::kLaterRounds);
   int next_pass = static_cast<int>(pass_) + 1;
   while (!is_required(next_pass)) ++next_pass;
   pass_ = static_cast<Pass>(next_pass);
@@ -299,7 +315,9 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     std::string_view encoded_write = decoder.GetRemainingBytes();
     auto write = decoder.Read<RowWrite>();
     encoded_write.remove_suffix(decoder.GetRemainingBytes().size());
+    std::optional<uint32_t> replacing_index;
     if (write.change.kind == RowChange::Kind::kReplacedWrite) {
+      replacing_index = write.change.catalog_index;
       ASSIGN_OR_RETURN(write, Decode<RowWrite>(write.change.old_row));
     }
     CHECK(!decoder.HasFailed() && write.key.size() >= sizeof(StorageId));
@@ -310,10 +328,21 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     // It is of another publication, precedes a sent truncation, or is in a new table's earlier
     // storage.
     if (table == nullptr || table->route.actions == 0) continue;
-    const ObjectId table_id = table->stored.GetDefinition().id;
-    if (rounds_.PrecedesRoute(table_id, write.change.catalog_index)) continue;
+    const sql::TableDefinition& definition = table->stored.GetDefinition();
+    if (rounds_.PrecedesRoute(definition.id, write.change.catalog_index)) continue;
+    if (rounds_.IsUnrouted(definition.id, write.change.catalog_index)) {
+      if (write.change.kind == RowChange::Kind::kTransientRow) continue;
+      write.change.is_removed_unpublished = true;
+    }
+    if (const auto join = rounds_.join_indexes.find(definition.id);
+        join != rounds_.join_indexes.end() &&
+        !MergeWriteBeforeJoin(join->second, replacing_index, write))
+      continue;
     const size_t round =
-        table->is_in_first_round ? 0 : rounds_.GetRound(table_id, write.change.catalog_index);
+        table->is_in_first_round
+            ? 0
+            : rounds_.GetRound(definition, write.change.catalog_index,
+                               /*has_final_route=*/table->catalog_index == SIZE_MAX);
     if (pass_ == Pass::kLaterRounds) {
       if (round > round_) round_buffer_.Add(round, is_spilled, encoded_write);
       continue;

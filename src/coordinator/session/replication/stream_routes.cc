@@ -34,6 +34,13 @@ TableName GetName(const sql::Catalog& catalog, ObjectId table_id) {
   return {catalog.Find<sql::SchemaDefinition>(table->schema_id)->name, table->name};
 }
 
+// Whether `intermediate` lists new tables that join a further publication. The split follows it.
+// Since cluster version 6.
+bool IsJoinMarker(const IntermediateCatalog& intermediate) {
+  return !intermediate.is_split && !intermediate.tables.empty() &&
+         intermediate.tables.front().new_storage_id == 0;
+}
+
 class RouteTracker {
  public:
   RouteTracker(const PublicationFilter& filter, CatalogPointer old_catalog, CatalogPointer catalog)
@@ -42,6 +49,11 @@ class RouteTracker {
   void AddIntermediateCatalog(const CatalogPointer& catalog, uint32_t catalog_index,
                               const IntermediateCatalog& intermediate) {
     for (const auto& [id, bytes] : intermediate.definitions) new_storage_ids_.erase(id);
+    if (IsJoinMarker(intermediate)) {
+      for (const auto& entry : intermediate.tables)
+        AddJoinedTable(*catalog, catalog_index, entry.id);
+      return;
+    }
     for (const auto& entry : intermediate.tables)
       AddIntermediateTable(catalog, catalog_index, entry);
     for (const auto& [id, new_storage_id] : intermediate.tables) {
@@ -98,16 +110,39 @@ class RouteTracker {
   }
 
  private:
+  void AddJoinedTable(const sql::Catalog& catalog, uint32_t catalog_index, ObjectId table_id) {
+    const auto* table = catalog.Find<TableDefinition>(table_id);
+    if (table == nullptr) return;
+    const ObjectId root_id = table->parent_id != 0 ? table->parent_id : table_id;
+    if (old_catalog_->Find<TableDefinition>(root_id) == nullptr)
+      result_.rounds.deferred_table_ids.insert(root_id);
+    if (FindStreamRoute(filter_, catalog, *table).target != nullptr) return;
+    AddUnroutedRange(table_id, catalog_index);
+    if (!HasEndedRoute(table_id)) result_.rounds.join_indexes[table_id] = catalog_index;
+  }
+
+  void AddUnroutedRange(ObjectId table_id, uint32_t last_index) {
+    result_.rounds.unrouted_ranges[{table_id, last_index}] = first_unrouted_indexes_[table_id];
+  }
+
+  bool HasEndedRoute(ObjectId table_id) const {
+    const auto routes = ended_routes_.lower_bound({table_id, 0});
+    return routes != ended_routes_.end() && routes->first.first == table_id;
+  }
+
   void AddIntermediateTable(const CatalogPointer& catalog, size_t catalog_index,
                             const IntermediateCatalog::Table& entry) {
     const auto* table = catalog->Find<TableDefinition>(entry.id);
     if (table == nullptr) return;
     const StreamRoute route = FindStreamRoute(filter_, *catalog, *table);
     if (route.target == nullptr) {
-      if (entry.new_storage_id == 0 && IsCommittedAndUnrouted(entry.id))
+      if (entry.new_storage_id != 0) return;
+      AddUnroutedRange(entry.id, catalog_index);
+      if (IsCommittedAndUnrouted(entry.id))
         result_.rounds.unrouted_indexes[entry.id] = catalog_index;
       return;
     }
+    if (entry.new_storage_id == 0) first_unrouted_indexes_[entry.id] = catalog_index + 1;
     if (entry.new_storage_id != 0 && SendsTruncation(route, *table)) {
       truncation_indexes_[table->id] = catalog_index;
       result_.truncations[table->id] = catalog;
@@ -123,9 +158,8 @@ class RouteTracker {
   // Whether the table precedes the commit, and the stream has had no route for it so far.
   bool IsCommittedAndUnrouted(ObjectId table_id) const {
     const auto* table = old_catalog_->Find<TableDefinition>(table_id);
-    const auto routes = ended_routes_.lower_bound({table_id, 0});
     return table != nullptr && FindStreamRoute(filter_, *old_catalog_, *table).target == nullptr &&
-           (routes == ended_routes_.end() || routes->first.first != table_id);
+           !HasEndedRoute(table_id);
   }
 
   // Returns `recorded_id`, from the table's intermediate definition, unless a truncation followed.
@@ -191,22 +225,39 @@ class RouteTracker {
   std::map<ObjectId, size_t> truncation_indexes_;
   // By table: the storage of a truncation that has followed its last intermediate definition.
   std::map<ObjectId, StorageId> new_storage_ids_;
+  // By table: the index after the last split before which the stream had a route for it.
+  std::map<ObjectId, uint32_t> first_unrouted_indexes_;
   std::multimap<TableName, ObjectId> truncated_ids_;  // By the name that is sent.
   CommitRoutes result_;
 };
 
 }  // namespace
 
-size_t CommitRounds::GetRound(ObjectId table_id, uint32_t catalog_index) const {
-  const auto first_split = first_split_indexes.find(table_id);
-  if (first_split == first_split_indexes.end()) return split_indexes.size();
-  return std::ranges::lower_bound(split_indexes, std::max(catalog_index, first_split->second)) -
-         split_indexes.begin();
+size_t CommitRounds::GetRound(const TableDefinition& table, uint32_t catalog_index,
+                              bool has_final_route) const {
+  const bool is_deferred = has_final_route && (deferred_table_ids.contains(table.id) ||
+                                               deferred_table_ids.contains(table.parent_id));
+  const size_t first_round = is_deferred ? split_indexes.size() + 1 : 0;
+  const auto first_split = first_split_indexes.find(table.id);
+  if (first_split == first_split_indexes.end()) return first_round + split_indexes.size();
+  return first_round +
+         (std::ranges::lower_bound(split_indexes, std::max(catalog_index, first_split->second)) -
+          split_indexes.begin());
+}
+
+size_t CommitRounds::GetLastRound() const {
+  return deferred_table_ids.empty() ? split_indexes.size() : 2 * split_indexes.size() + 1;
 }
 
 bool CommitRounds::PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const {
   const auto entry = unrouted_indexes.find(table_id);
   return entry != unrouted_indexes.end() && catalog_index <= entry->second;
+}
+
+bool CommitRounds::IsUnrouted(ObjectId table_id, uint32_t catalog_index) const {
+  const auto range = unrouted_ranges.lower_bound({table_id, catalog_index});
+  return range != unrouted_ranges.end() && range->first.first == table_id &&
+         range->second <= catalog_index;
 }
 
 StreamRoute FindStreamRoute(const PublicationFilter& filter, const sql::Catalog& catalog,

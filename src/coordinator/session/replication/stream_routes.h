@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,15 +43,26 @@ struct EndedRoute {
 
 // Divides a commit's writes at its splits (IntermediateCatalog::is_split). Round 0 is sent first.
 struct CommitRounds {
-  size_t GetRound(ObjectId table_id, uint32_t catalog_index) const;
+  size_t GetRound(const sql::TableDefinition& table, uint32_t catalog_index,
+                  bool has_final_route) const;
+  size_t GetLastRound() const;
   // Whether the stream omits a write, because it has had no route for its table until then.
   bool PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const;
+  // Whether the stream had no route for the table at a write with `catalog_index`.
+  bool IsUnrouted(ObjectId table_id, uint32_t catalog_index) const;
 
   std::vector<uint32_t> split_indexes;  // In CatalogChange::intermediate_catalogs, ascending.
   // By table, the first split that applies to it. The other tables are in the last round.
   HashMap<ObjectId, uint32_t> first_split_indexes;
   // By committed table, the last split before the stream's first route for it.
   HashMap<ObjectId, uint32_t> unrouted_indexes;
+  // The ranges of `catalog_index` without a route. From a table and a last index to the first one.
+  std::map<std::pair<ObjectId, uint32_t>, uint32_t> unrouted_ranges;
+  // By new table, the last join marker before the stream's first route for it.
+  HashMap<ObjectId, uint32_t> join_indexes;
+  // The new tables of the join markers, or their new parents. Under their final routes, their
+  // rounds follow all others, because they can have taken the name or the keys of another table.
+  std::set<ObjectId> deferred_table_ids;
 };
 
 struct CommitRoutes {
