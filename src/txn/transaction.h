@@ -184,8 +184,6 @@ class Transaction {
   // Whether other transactions may depend on this one, which has all its rows and has met
   // no error. It then commits without a further lock or input, and its abort would abort them too.
   virtual bool MayHaveDependents() const { return false; }
-  // `handler` is called whenever a request starts to queue for a contended row.
-  virtual void SetContentionHandler(Function<void()> /*handler*/) {}
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
   // that meets a newer version then fails it too.
   virtual Status EndOneShot() = 0;

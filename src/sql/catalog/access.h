@@ -43,7 +43,7 @@ struct AccessContext {
   // Refuses the input that PostgreSQL refuses and release 0.5.0 accepted. It is false where the
   // text can be that old: in a restore, a stored view, and a routine without `has_strict_body`.
   bool is_strict = false;
-  // snapshard.legacy_letter_case: in a stored expression, only COLLATE selects an ASCII variant.
+  // snapshard.legacy_letter_case: a stored expression selects no ASCII variant.
   bool uses_legacy_letter_case = false;
   bool checks_assertions = true;  // plpgsql.check_asserts.
   ExtraChecks extra_errors;       // plpgsql.extra_errors.
