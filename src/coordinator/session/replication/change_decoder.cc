@@ -341,8 +341,7 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     const size_t round =
         table->is_in_first_round
             ? 0
-            : rounds_.GetRound(definition, write.change.catalog_index,
-                               /*has_final_route=*/table->catalog_index == SIZE_MAX);
+            : rounds_.GetRound(definition, write.change.catalog_index, table->catalog_index);
     if (pass_ == Pass::kLaterRounds) {
       if (round > round_) round_buffer_.Add(round, is_spilled, encoded_write);
       continue;

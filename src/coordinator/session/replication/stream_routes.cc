@@ -234,19 +234,27 @@ class RouteTracker {
 }  // namespace
 
 size_t CommitRounds::GetRound(const TableDefinition& table, uint32_t catalog_index,
-                              bool has_final_route) const {
-  const bool is_deferred = has_final_route && (deferred_table_ids.contains(table.id) ||
-                                               deferred_table_ids.contains(table.parent_id));
-  const size_t first_round = is_deferred ? split_indexes.size() + 1 : 0;
+                              size_t route_end_index) const {
+  const auto find_part = [&](size_t index) -> size_t {
+    return std::ranges::lower_bound(split_indexes, index) - split_indexes.begin();
+  };
   const auto first_split = first_split_indexes.find(table.id);
-  if (first_split == first_split_indexes.end()) return first_round + split_indexes.size();
-  return first_round +
-         (std::ranges::lower_bound(split_indexes, std::max(catalog_index, first_split->second)) -
-          split_indexes.begin());
+  const size_t part = first_split == first_split_indexes.end()
+                          ? split_indexes.size()
+                          : find_part(std::max(catalog_index, first_split->second));
+  if (deferred_table_ids.empty()) return part;
+  // Each part of the other tables has a range of rounds before it and one after it.
+  const size_t range_size = split_indexes.size() + 1;
+  if (!deferred_table_ids.contains(table.id) && !deferred_table_ids.contains(table.parent_id))
+    return (3 * part + 1) * range_size;
+  // The deletions of a partition's siblings can be in the part that ends its route.
+  const bool follows_part = route_end_index == SIZE_MAX || table.parent_id != 0;
+  return (3 * find_part(route_end_index) + (follows_part ? 2 : 0)) * range_size + part;
 }
 
 size_t CommitRounds::GetLastRound() const {
-  return deferred_table_ids.empty() ? split_indexes.size() : 2 * split_indexes.size() + 1;
+  const size_t part_count = split_indexes.size() + 1;
+  return (deferred_table_ids.empty() ? part_count : 3 * part_count * part_count) - 1;
 }
 
 bool CommitRounds::PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const {

@@ -43,8 +43,9 @@ struct EndedRoute {
 
 // Divides a commit's writes at its splits (IntermediateCatalog::is_split). Round 0 is sent first.
 struct CommitRounds {
+  // `route_end_index` is the `catalog_index` of the ended route, or SIZE_MAX for the final one.
   size_t GetRound(const sql::TableDefinition& table, uint32_t catalog_index,
-                  bool has_final_route) const;
+                  size_t route_end_index) const;
   size_t GetLastRound() const;
   // Whether the stream omits a write, because it has had no route for its table until then.
   bool PrecedesRoute(ObjectId table_id, uint32_t catalog_index) const;
@@ -60,8 +61,8 @@ struct CommitRounds {
   std::map<std::pair<ObjectId, uint32_t>, uint32_t> unrouted_ranges;
   // By new table, the last join marker before the stream's first route for it.
   HashMap<ObjectId, uint32_t> join_indexes;
-  // The new tables of the join markers, or their new parents. Under their final routes, their
-  // rounds follow all others, because they can have taken the name or the keys of another table.
+  // The new tables of the join markers, or their new parents. Their parts are deferred to the
+  // end of their route, because they can have taken the name or the keys of another table.
   std::set<ObjectId> deferred_table_ids;
 };
 
