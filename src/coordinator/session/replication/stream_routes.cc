@@ -60,8 +60,10 @@ class RouteTracker {
       if (new_storage_id != 0) new_storage_ids_[id] = new_storage_id;
     }
     if (intermediate.is_split) result_.rounds.split_indexes.push_back(catalog_index);
-    for (const ObjectId id : intermediate.split_table_ids)
+    for (const ObjectId id : intermediate.split_table_ids) {
       result_.rounds.first_split_indexes.emplace(id, catalog_index);
+      first_split_catalogs_.emplace(id, catalog);
+    }
   }
 
   void AddChangedTable(ObjectId id) {
@@ -106,6 +108,7 @@ class RouteTracker {
       }
     }
     if (result_.rounds.split_indexes.empty()) AddUnrecordedSplit();
+    DeferReplacingTables();
     return std::move(result_);
   }
 
@@ -119,6 +122,36 @@ class RouteTracker {
     if (FindStreamRoute(filter_, catalog, *table).target != nullptr) return;
     AddUnroutedRange(table_id, catalog_index);
     if (!HasEndedRoute(table_id)) result_.rounds.join_indexes[table_id] = catalog_index;
+  }
+
+  // Defers each table that, after its first split, is attached or takes the name of an ended route.
+  void DeferReplacingTables() {
+    std::map<TableName, std::set<ObjectId>> ended_target_ids;
+    for (const EndedRoute& ended : result_.ended_routes) {
+      const ObjectId target_id = ended.route.target->id;
+      ended_target_ids[GetName(*ended.catalog, target_id)].insert(target_id);
+    }
+    const auto defer_if_replacing = [&](const sql::Catalog& catalog, ObjectId table_id) {
+      const auto split = first_split_catalogs_.find(table_id);
+      if (split == first_split_catalogs_.end()) return;
+      const auto* old_table = split->second->Find<TableDefinition>(table_id);
+      const auto* table = catalog.Find<TableDefinition>(table_id);
+      if (old_table == nullptr || table == nullptr) return;
+      if (old_table->parent_id != table->parent_id) {
+        if (old_table->parent_id == 0) result_.rounds.deferred_table_ids.insert(table_id);
+        return;
+      }
+      const auto target = FindStreamRoute(filter_, catalog, *table).target;
+      if (target == nullptr || split->second->Find<TableDefinition>(target->id) == nullptr) return;
+      const TableName name = GetName(catalog, target->id);
+      const auto ids = ended_target_ids.find(name);
+      if (ids != ended_target_ids.end() && ids->second.size() > ids->second.count(target->id) &&
+          name != GetName(*split->second, target->id))
+        result_.rounds.deferred_table_ids.insert(target->id);
+    };
+    for (const EndedRoute& ended : result_.ended_routes)
+      defer_if_replacing(*ended.catalog, ended.table->id);
+    for (const auto& [id, catalog] : first_split_catalogs_) defer_if_replacing(*catalog_, id);
   }
 
   void AddUnroutedRange(ObjectId table_id, uint32_t last_index) {
@@ -227,7 +260,8 @@ class RouteTracker {
   std::map<ObjectId, StorageId> new_storage_ids_;
   // By table: the index after the last split before which the stream had a route for it.
   std::map<ObjectId, uint32_t> first_unrouted_indexes_;
-  std::multimap<TableName, ObjectId> truncated_ids_;  // By the name that is sent.
+  std::map<ObjectId, CatalogPointer> first_split_catalogs_;  // By table.
+  std::multimap<TableName, ObjectId> truncated_ids_;         // By the name that is sent.
   CommitRoutes result_;
 };
 

@@ -61,8 +61,9 @@ struct CommitRounds {
   std::map<std::pair<ObjectId, uint32_t>, uint32_t> unrouted_ranges;
   // By new table, the last join marker before the stream's first route for it.
   HashMap<ObjectId, uint32_t> join_indexes;
-  // The new tables of the join markers, or their new parents. Their parts are deferred to the
-  // end of their route, because they can have taken the name or the keys of another table.
+  // The new tables of the join markers, or their new parents, and the tables that replace another
+  // one after a split. Their parts are deferred to the end of their route, because they can have
+  // taken the name or the keys of another table.
   std::set<ObjectId> deferred_table_ids;
 };
 
