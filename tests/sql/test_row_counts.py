@@ -83,3 +83,16 @@ def test_partitioned_table_is_measured_and_divided_among_tasks(connection):
         filtered_query = f"{query} WHERE {condition}"
         wait_until(lambda: count_tasks(connection, filtered_query) >= 24)
         assert connection.execute(filtered_query).fetchone() == (len(ids), sum(ids))
+
+
+def test_partial_index_does_not_displace_the_ranges_of_an_or(connection):
+    connection.execute(
+        """
+        CREATE TABLE orders (id int PRIMARY KEY, amount int, day int, state text);
+        CREATE INDEX amount_index ON orders (amount, day);
+        CREATE INDEX ON orders (state) WHERE amount > 0;
+        INSERT INTO orders SELECT g, g, g, 'open' FROM generate_series(0, 9) g"""
+    )
+    query = "SELECT id FROM orders WHERE amount < 1 OR amount > 5"
+    assert explain_query(connection, query).count("amount_index") == 2
+    assert sorted(connection.execute(query)) == [(0,), (6,), (7,), (8,), (9,)]

@@ -303,7 +303,8 @@ bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
 }  // namespace
 
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
-                            const OrderPreference& preference, StatementAnalysis& analysis) {
+                            const OrderPreference& preference, StatementAnalysis& analysis,
+                            bool is_branch) {
   PathBuilder builder(source, conjuncts, preference, analysis);
   // The choice ignores the measured count, so that a table that has grown since keeps its index.
   const double guessed_count =
@@ -312,7 +313,7 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
   for (const IndexDefinition& index : source.table->indexes) {
     if (index.is_clustered || index.state != BuildState::kValid || !index.HasEntries()) continue;
     std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count);
-    if (!path) continue;
+    if (!path || (is_branch && !path->scan.HasKeyCondition())) continue;
     const bool loses_early_stop =
         preference.has_limit &&
         !SatisfiesOrder(path->order, path->constant_columns, preference.order);
@@ -349,7 +350,7 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
     const auto branch_start = scan.begin() + (disjunction - conjuncts.begin());
     scan.insert(MayNeedGuard(*branch, analysis) ? branch_start : scan.end(), exclusions.begin(),
                 exclusions.end());
-    const AccessPath branch_path = ChooseAccessPath(source, scan, {}, analysis);
+    const AccessPath branch_path = ChooseAccessPath(source, scan, {}, analysis, /*is_branch=*/true);
     has_range |= !branch_path.scan.HasLookupKey();
     cost += branch_path.estimate.cost;
     if (has_range &&

@@ -28,8 +28,11 @@ struct OrderPreference {
   bool accepts_order_prefix = false;
 };
 
+// For a branch from SplitIndexedDisjunction(), `is_branch` excludes the scan of a whole partial
+// index.
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
-                            const OrderPreference& preference, StatementAnalysis& analysis);
+                            const OrderPreference& preference, StatementAnalysis& analysis,
+                            bool is_branch = false);
 
 // If `path` looks up no key but each branch of an OR can, or in a trial reads a range at a lower
 // total cost, returns the conjuncts of disjoint scans that together yield the same rows.

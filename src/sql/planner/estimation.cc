@@ -23,7 +23,8 @@ class Estimator {
         SplitIndexedDisjunction(scan.source, conjuncts_, path, analysis_);
     Estimate total;
     for (const Conjuncts& branch : branches) {
-      const Estimate part = ChooseAccessPath(scan.source, branch, {}, analysis_).estimate;
+      const Estimate part =
+          ChooseAccessPath(scan.source, branch, {}, analysis_, /*is_branch=*/true).estimate;
       total = {total.row_count + part.row_count, total.cost + part.cost};
     }
     return branches.empty() ? path.estimate : total;

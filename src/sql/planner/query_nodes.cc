@@ -108,8 +108,9 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   std::vector<Subplan> scans;
   double row_count = 0;
   for (const Conjuncts& branch : branches) {
-    scans.push_back(
-        BuildPath(builder, source, ChooseAccessPath(source, branch, {}, analysis), request));
+    scans.push_back(BuildPath(builder, source,
+                              ChooseAccessPath(source, branch, {}, analysis, /*is_branch=*/true),
+                              request));
     builder.ArrangeColumns(scans.back(), columns);
     row_count += scans.back().row_count;
   }
