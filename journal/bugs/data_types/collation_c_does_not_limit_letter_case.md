@@ -19,6 +19,6 @@ A model-run test of the upgrade then found three faults, which are fixed: a back
 and a composite type ignored those of its fields.
 `ALTER COLUMN TYPE` binds an inlined body again, so such a body then gets the ASCII variant, and its index is rebuilt.
 
-Left different: [some assignments to a `record` variable](record_variable_loses_field_collations.md).
+Left different: [some assignments to a `record` variable](dynamic_row_loses_field_collations.md).
 
 Tests: `tests/regressions/data_types/collation_c_does_not_limit_letter_case.py`, `tests/sql/cases/collation_letter_case.sql`, `tests/cluster/test_collation_upgrade.py`.

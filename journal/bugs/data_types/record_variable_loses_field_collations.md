@@ -2,7 +2,9 @@
 
 Found by a model-run comparison with PostgreSQL 15. The test's docstring has the promise, the symptom and the cause.
 
-Open. A row value has no collations, so `Variables::ListAsciiOnlyFields()` derives them from the assigned expression: a variable, a routine's result, an array's element, or a `ROW()` of variables.
-It has no source for a subquery's column, an argument of type `record`, a nested row, or a computed field. The binder would have to return the fields' collations in `ResultColumn`, and pass them in a call.
+Fixed. The binder derives the paths of the fields with the collation C, nested ones included, and returns them in `ResultColumn` and from `BindSimpleQuery()`.
+A call passes those of its `record` arguments as one additional input, which `EXPLAIN` can show.
 
-Test: `tests/regressions/data_types/record_variable_loses_field_collations.py`.
+Left different: [rows whose type only the execution determines](dynamic_row_loses_field_collations.md).
+
+Tests: `tests/regressions/data_types/record_variable_loses_field_collations.py`, `tests/sql/cases/collation_letter_case.sql`.

@@ -191,6 +191,7 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
     if (!parameter.IsInput()) continue;
     ASSIGN_OR_RETURN(call.inputs.emplace_back(), MakeRoutineInput(parameter, std::move(values)));
   }
+  AddInputFieldCollations(call);
   return call;
 }
 

@@ -36,6 +36,8 @@ class StatementBinder {
                                              const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
   const std::vector<ObjectId>& GetCastDomainIds() const { return cast_domain_ids_; }
+  // Returns the fields of `value` with DataType::is_ascii_only, if it is a row or an array of rows.
+  FieldPaths ListAsciiOnlyFields(const ExpressionPtr& value) const;
   void InlineRoutines() { inlines_routines_ = true; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
@@ -54,6 +56,7 @@ class StatementBinder {
     int16_t column_number = 0;
     ObjectId domain_id = 0;
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
+    FieldPaths ascii_only_paths;  // From ListAsciiOnlyFields().
   };
 
   struct ColumnUse {
@@ -341,6 +344,14 @@ class StatementBinder {
   bool IsNewView() const {
     return record_ != nullptr && current_view_ == nullptr && !access_->is_restoring;
   }
+
+  // derive_field_collations.cc
+  // Returns the first result for an element of `operands` that is not empty.
+  FieldPaths ListAsciiOnlyFields(const Expressions& operands) const;
+  // Sets ColumnInfo::ascii_only_paths of the last column, whose rows come from `operands`.
+  void InheritFieldCollations(const Expressions& operands);
+  // Adds the input for DecodeFieldPaths(), if `call` needs it.
+  void AddInputFieldCollations(RoutineCall& call) const;
 
   // bind_ordering.cc
   // Resolves an item of ORDER BY, GROUP BY or DISTINCT ON, which may name or number an output.

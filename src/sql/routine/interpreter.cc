@@ -58,7 +58,7 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
   }
   ASSIGN_OR_RETURN(Value value, MakeRecord(std::move(record)));
   TypedValue row{std::move(value), TypeId::kRecord};
-  row.ascii_only_indexes = result.ascii_only_indexes;
+  row.ascii_only_paths = result.ascii_only_paths;
   if (index >= result.rows.GetRowCount()) return row;
   if (result.lacks_domains || !result.has_unknown_domains) row.field_domain_ids = result.domain_ids;
   row.may_copy_variable = result.reads_domain_variable;
@@ -67,7 +67,9 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
 
 TypedValue GetField(const TypedValue& row, size_t index) {
   if (row.value.IsNull() || index >= row.value.AsRecord().fields.size()) return {};
-  return {row.value.AsRecord().fields[index], row.value.AsRecord().types[index]};
+  return {.value = row.value.AsRecord().fields[index],
+          .type = row.value.AsRecord().types[index],
+          .ascii_only_paths = SelectFieldPaths(row.ascii_only_paths, index)};
 }
 
 // Returns the first column of the row at `index`.
@@ -119,7 +121,7 @@ class Interpreter {
       CO_RETURN_IF_ERROR(RecordDomains(type));
       variables_.Declare(
           index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? GetResultType() : type);
-      if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
+      if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs, input_index++));
     }
     for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size();
          index += 2)
@@ -405,7 +407,7 @@ class Interpreter {
     for (size_t index = 0; index < elements.size() && flow_ == Flow::kNext; ++index) {
       TypedValue element{.value = elements[index],
                          .type = array.type.GetElementType(),
-                         .ascii_only_indexes = array.ascii_only_indexes};
+                         .ascii_only_paths = array.ascii_only_paths};
       CO_RETURN_IF_ERROR(AssignLoopTargets(loop, std::move(element), origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
@@ -696,9 +698,11 @@ class Interpreter {
   Task<Result<TypedValue>> Evaluate(QueryIndex index) {
     QueryRequest request{.index = index, .inputs = GetInputs(index), .max_row_count = 2};
     if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs)) {
+      FieldPaths ascii_only_paths;
+      if (expression->type.id == TypeId::kRecord)
+        ascii_only_paths = host_.ListAsciiOnlyFields(index, request.inputs);
       CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*expression, request.inputs));
-      value.ascii_only_indexes = variables_.ListAsciiOnlyFields(
-          *expression, program_.queries[index], request.inputs, *catalog_);
+      value.ascii_only_paths = std::move(ascii_only_paths);
       if (expression->kind == ExpressionKind::kRow && !MayReadFields(request)) {
         value.field_domain_ids = std::span<const ObjectId>();
         value.may_copy_variable =
@@ -712,25 +716,7 @@ class Interpreter {
                           result.types.size());
     if (result.row_count > 1)
       co_return MakeError(sql_state::kCardinalityViolation, "query returned more than one row");
-    CO_ASSIGN_OR_RETURN(TypedValue value, GetColumn(result, 0));
-    if (value.type.id == TypeId::kRecord) value.ascii_only_indexes = ListAsciiOnlyFields(index);
-    co_return value;
-  }
-
-  // For an expression that ran as a query, such as a call that needed a new snapshot.
-  std::vector<size_t> ListAsciiOnlyFields(QueryIndex index) {
-    const Query& query = program_.queries[index];
-    const auto* node = query.node->GetIf<ast::Query>();
-    if (node == nullptr) return {};
-    const QueryInputs inputs = GetInputs(index);
-    const VariableNames names = ListVariableNames(program_, query, inputs);
-    const Result<ExpressionPtr> expression =
-        BindSimpleQuery(*node, {.catalog = *catalog_,
-                                .access = host_.GetAccessContext(),
-                                .parameter_types = inputs.types,
-                                .variables = &names});
-    if (!expression.IsOk() || *expression == nullptr) return {};
-    return variables_.ListAsciiOnlyFields(**expression, query, inputs, *catalog_);
+    co_return GetColumn(result, 0);
   }
 
   // A missing condition holds.
@@ -773,10 +759,14 @@ class Interpreter {
   }
 
   // All rows have the type `record`, so the binder has not checked their fields.
-  Status AssignInput(VariableIndex index, const Value& value) {
+  Status AssignInput(VariableIndex index, RowView inputs, size_t input_index) {
     const DataType& type = variables_.GetType(index);
-    RETURN_IF_ERROR(CheckFieldCount(value, type));
-    return Assign({index}, {value, type.type.WithoutModifier()});
+    RETURN_IF_ERROR(CheckFieldCount(inputs[input_index], type));
+    TypedValue input{inputs[input_index], type.type.WithoutModifier()};
+    if (type.type.Is(TypeId::kRecord) && !routine_.IsTrigger() &&
+        std::ssize(inputs) > std::ranges::count_if(routine_.parameters, &RoutineParameter::IsInput))
+      input.ascii_only_paths = SelectFieldPaths(DecodeFieldPaths(inputs.back()), input_index);
+    return Assign({index}, input);
   }
 
   static Status CheckFieldCount(const Value& value, const DataType& type) {

@@ -4,7 +4,6 @@
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
-#include "sql/functions/user_type_functions.h"
 #include "sql/routine/type_changes.h"
 #include "sql/types/container_text.h"
 
@@ -44,14 +43,6 @@ Result<Value> ConvertRow(const TypedValue& row, const DataType& target, const Ca
     record.names.push_back(field.name);
   }
   return MakeRecord(std::move(record));
-}
-
-std::vector<size_t> ListAsciiOnlyIndexes(const DataType& row_type) {
-  std::vector<size_t> indexes;
-  for (size_t index = 0; index < row_type.fields.size(); ++index) {
-    if (row_type.fields[index].is_ascii_only) indexes.push_back(index);
-  }
-  return indexes;
 }
 
 size_t FindField(const Record& record, const std::string& name) {
@@ -128,7 +119,7 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
                                 const QueryInputs& inputs) {
   VariableNames result{.first_expanded_index = query.references.size(),
                        .conflict_rule = program.conflict_rule,
-                       .ascii_only_indexes = inputs.ascii_only_indexes};
+                       .ascii_only_paths = inputs.ascii_only_paths};
   std::map<std::pair<VariableIndex, std::string_view>, size_t> first_indexes;
   for (const Reference& reference : query.references) {
     const size_t index = result.names.size();
@@ -142,57 +133,18 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
   return result;
 }
 
-bool Variables::IsAsciiOnly(const Target& target) const {
+FieldPaths Variables::ListAsciiOnlyPaths(const Target& target) const {
   const Slot& slot = slots_[target.variable];
-  if (target.field.empty()) return is_ascii_call_ || slot.type.is_ascii_only;
+  if (slot.type.type.id != TypeId::kRecord)
+    return FieldPaths(target.field.empty() && (is_ascii_call_ || slot.type.is_ascii_only) ? 1 : 0);
   if (!slot.type.fields.empty()) {
-    return std::ranges::any_of(slot.type.fields, [&](const DataType& field) {
-      return field.is_ascii_only && field.name == target.field;
-    });
+    if (target.field.empty()) return sql::ListAsciiOnlyPaths(slot.type);
+    const auto field = std::ranges::find(slot.type.fields, target.field, &DataType::name);
+    return field == slot.type.fields.end() ? FieldPaths() : sql::ListAsciiOnlyPaths(*field);
   }
-  return std::ranges::any_of(slot.ascii_only_indexes, [&](size_t index) {
-    return slot.value.GetKind() == ValueKind::kRecord &&
-           FindField(slot.value.AsRecord(), target.field) == index;
-  });
-}
-
-std::vector<size_t> Variables::ListAsciiOnlyFields(const Expression& expression, const Query& query,
-                                                   const QueryInputs& inputs,
-                                                   const Catalog& catalog) const {
-  if (expression.type.id != TypeId::kRecord) return {};
-  if (expression.kind == ExpressionKind::kParameter) {
-    if (expression.index >= query.references.size()) return {};
-    const Target& target = query.references[expression.index].target;
-    if (!target.field.empty()) return {};
-    const Slot& slot = slots_[target.variable];
-    return slot.type.fields.empty() ? slot.ascii_only_indexes : ListAsciiOnlyIndexes(slot.type);
-  }
-  if (IsRoutineCall(expression)) {
-    const auto* routine =
-        catalog.Find<RoutineDefinition>(expression.arguments[0]->value.AsInteger());
-    if (routine == nullptr) return {};
-    return ListAsciiOnlyIndexes(GetResultType(catalog, *routine));
-  }
-  std::vector<size_t> indexes;
-  if (expression.kind == ExpressionKind::kRow) {
-    // A cast gives the fields names, and the collations of its type.
-    for (size_t index = 0; expression.value.IsNull() && index < expression.arguments.size();
-         ++index) {
-      const Expression& field = *expression.arguments[index];
-      if (field.kind == ExpressionKind::kParameter &&
-          std::ranges::count(inputs.ascii_only_indexes, field.index) > 0)
-        indexes.push_back(index);
-    }
-    return indexes;
-  }
-  if (expression.kind == ExpressionKind::kCall &&
-      expression.function.definition->name == kRecordFieldFunction)
-    return {};
-  // A subscript, CASE and the like yield a row of their operands.
-  for (const ExpressionPtr& operand : expression.arguments) {
-    if (indexes.empty()) indexes = ListAsciiOnlyFields(*operand, query, inputs, catalog);
-  }
-  return indexes;
+  if (target.field.empty()) return slot.ascii_only_paths;
+  if (slot.ascii_only_paths.empty() || slot.value.GetKind() != ValueKind::kRecord) return {};
+  return SelectFieldPaths(slot.ascii_only_paths, FindField(slot.value.AsRecord(), target.field));
 }
 
 TypedValue Variables::Read(const Target& target) const {
@@ -225,7 +177,7 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                        variable.name);
     ASSIGN_OR_RETURN(slot.value, ConvertValue(value, slot.type, catalog, context));
     slot.former_row.reset();
-    slot.ascii_only_indexes = value.ascii_only_indexes;
+    slot.ascii_only_paths = value.ascii_only_paths;
     return {};
   }
   const Type type = Read(target).type;
@@ -343,7 +295,8 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   inputs.types.reserve(query.references.size());
   for (const Reference& reference : query.references) {
     TypedValue input = Read(reference.target);
-    if (IsAsciiOnly(reference.target)) inputs.ascii_only_indexes.push_back(inputs.values.size());
+    AppendFieldPaths(inputs.values.size(), ListAsciiOnlyPaths(reference.target),
+                     inputs.ascii_only_paths);
     inputs.values.push_back(std::move(input.value));
     inputs.types.push_back(input.type);
   }
@@ -353,7 +306,7 @@ QueryInputs Variables::GetInputs(const Query& query) const {
     for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size();
          ++field_index) {
       if (type.fields[field_index].is_ascii_only)
-        inputs.ascii_only_indexes.push_back(inputs.values.size());
+        inputs.ascii_only_paths.push_back({inputs.values.size()});
       inputs.values.emplace_back();
       inputs.types.push_back(type.fields[field_index].type);
       ast::NameList& names = inputs.expanded_names.emplace_back(reference.names);
@@ -364,17 +317,18 @@ QueryInputs Variables::GetInputs(const Query& query) const {
                                                      : inputs.values[index];
     if (row.GetKind() != ValueKind::kRecord) continue;
     const Record& record = row.AsRecord();
+    const FieldPaths row_paths = ListAsciiOnlyPaths(reference.target);
     for (size_t field_index = 0; field_index < record.names.size(); ++field_index) {
-      if (IsAsciiOnly({reference.target.variable, record.names[field_index]}))
-        inputs.ascii_only_indexes.push_back(inputs.values.size());
+      AppendFieldPaths(inputs.values.size(), SelectFieldPaths(row_paths, field_index),
+                       inputs.ascii_only_paths);
       inputs.values.push_back(record.fields[field_index]);
       inputs.types.push_back(record.types[field_index]);
       inputs.expanded_names.emplace_back(reference.names).push_back(record.names[field_index]);
     }
   }
   if (!transition_tables_.values.empty()) {
-    for (const size_t index : transition_tables_.ascii_only_indexes)
-      inputs.ascii_only_indexes.push_back(inputs.values.size() + index);
+    for (const std::vector<size_t>& path : transition_tables_.ascii_only_paths)
+      inputs.ascii_only_paths.push_back({inputs.values.size() + path[0]});
     std::ranges::copy(transition_tables_.values, std::back_inserter(inputs.values));
     std::ranges::copy(transition_tables_.types, std::back_inserter(inputs.types));
     std::ranges::copy(transition_tables_.expanded_names, std::back_inserter(inputs.expanded_names));
@@ -392,7 +346,7 @@ void Variables::AddTransitionTable(const std::string& name, const Value& rows,
   add_input({"", name}, rows, Type::ArrayOf(TypeId::kRecord));
   for (const DataType& field : row_type.fields) {
     if (field.is_ascii_only)
-      transition_tables_.ascii_only_indexes.push_back(transition_tables_.values.size());
+      transition_tables_.ascii_only_paths.push_back({transition_tables_.values.size()});
     add_input({"", name, field.name}, {}, field.type);
   }
 }

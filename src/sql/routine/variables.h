@@ -16,7 +16,7 @@ struct TypedValue {
   // NULL after an outer join or lag().
   bool may_copy_variable = false;
   // The fields with DataType::is_ascii_only, of a row or of each row of an array.
-  std::vector<size_t> ascii_only_indexes;
+  FieldPaths ascii_only_paths;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
@@ -35,7 +35,7 @@ struct QueryInputs {
   Row values;
   std::vector<Type> types;
   std::vector<ast::NameList> expanded_names;  // The fields for which each `name.*` stands.
-  std::vector<size_t> ascii_only_indexes;     // As in VariableNames.
+  FieldPaths ascii_only_paths;                // As in VariableNames.
 
   // Whether the query may depend on the columns of a row type through its inputs.
   bool HasRows() const { return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0; }
@@ -74,10 +74,6 @@ class Variables {
   void AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type);
   QueryInputs GetInputs(const Query& query) const;
 
-  // Returns TypedValue::ascii_only_indexes for the value of `expression`, a part of `query`.
-  std::vector<size_t> ListAsciiOnlyFields(const Expression& expression, const Query& query,
-                                          const QueryInputs& inputs, const Catalog& catalog) const;
-
  private:
   // A row as it was before DDL has changed its columns.
   struct FormerRow {
@@ -96,10 +92,11 @@ class Variables {
     std::unique_ptr<FormerRow> former_row;
     // While its row type is dropped and has no successor: the last catalog that had it.
     std::shared_ptr<const Catalog> type_catalog;
-    std::vector<size_t> ascii_only_indexes;  // Of a `record`, as in TypedValue.
+    FieldPaths ascii_only_paths;  // Of a `record`, as in TypedValue.
   };
 
-  bool IsAsciiOnly(const Target& target) const;
+  // Returns the parts of `target` with DataType::is_ascii_only.
+  FieldPaths ListAsciiOnlyPaths(const Target& target) const;
 
   const Program& program_;
   std::vector<Slot> slots_;

@@ -3,10 +3,9 @@
 Severity: wrong
 Trigger: rare use
 Promise: F1
-Open: yes
 Expected: upper() of such a field converts only ASCII letters, as in PostgreSQL 15.
 Got: the result of the default collation.
-Cause: Variables::ListAsciiOnlyFields() derives the collations from the bound expression, which has none for these sources.
+Cause: The interpreter derived the collations from the bound expression, which has none for these sources.
 Control: the variable has the table's row type.
 """
 

@@ -191,6 +191,12 @@ bool RoutineFrame::HasLatestGrants(std::span<const ObjectId> grant_ids) {
              GetCatalog()->GetVersion();
 }
 
+sql::FieldPaths RoutineFrame::ListAsciiOnlyFields(sql::program::QueryIndex index,
+                                                  const sql::program::QueryInputs& inputs) {
+  return routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext())
+      .ascii_only_paths;
+}
+
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
   expression_catalog_ = GetCatalog();
@@ -524,7 +530,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   if (keeps_rows) {
     result.types = portal.result->types;
     result.domain_ids = portal.result->domain_ids;
-    result.ascii_only_indexes = portal.result->ascii_only_indexes;
+    result.ascii_only_paths = portal.result->ascii_only_paths;
     for (const pgwire::FieldDescription& field : portal.result->fields)
       result.names.push_back(field.name);
     result.rows =
