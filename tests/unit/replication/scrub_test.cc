@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 class ScrubTest : public testing::Test {
  protected:
   explicit ScrubTest(ReplicationOptions options = TestGroup::GetSmallOptions())
-      : group_({}, AddScrubInterval(options)) {
+      : group_({}, AddScrubInterval(std::move(options))) {
     CHECK(group_.Commit(300));
     CHECK(group_.WaitUntilConverged());
   }
