@@ -160,6 +160,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [One hour at peak](one-hour.md)
 - [Where a transfer's 30 ms go](tail-latency.md)
 - [Where the time goes at full size](time-breakdown.md)
+- [Reservable columns, send windows and the pacing grid at full size](full-size-0.6.md)
 - [Measurements up to 0.5.0: performance on one machine](measurements-one-machine.md)
 - [Measurements up to 0.5.0: performance on separate machines](measurements-cluster.md)
 - [Measurements up to 0.5.0: one hour with one snapshot](measurements-hour.md)
