@@ -121,11 +121,11 @@ Moves are the primaries that changed their machine in the last 12 s. An even pla
 - **Row locks are the largest stage of the slowest 1%** in every interactive load but B. At 30,000/s, the declaration lowers them from 276 to 364 ms to 85 to 234 ms.
   With Zipf they are still 147 of a write's 184 ms. The wallet's holds take `FOR UPDATE`, which excludes increments, and that is the probable cause. It was not traced.
 - **Fees cost time in the commit, not in lock queues:** the prepare takes 19 to 33 ms, against 3 to 7 without fees.
-- **The send windows removed the admission queue** of 53 ms at the peak. Statements and the decision took back 8 and 25 ms of it. At 60,000/s, 1 to 3% of the transactions waited for a window.
+- **The send windows removed the admission queue** of 53 ms at the peak. Statements and the decision took back 8 and 25 ms of it. In two runs at 60,000/s, 1 to 3% of the transactions waited for a window.
 - **The manager's placement does not settle under changing steal.** The new cluster moved 78 primaries in its 16 runs, against 9 in the 11 runs of 0.5.0. In all 13 minutes it moved 151 against 65: 85 for slow round trips, 59 for CPU time and 7 back to the preferred member.
   A machine had up to 15 primaries, against 11. In the first set of machines, one with 20% steal had all 16 at idle. Whether the moves gain or cost latency was not separated.
 
-Twice, a new data primary closed a coordinator's link with `snapshot read before the primary's first step or confirmation`. No transaction failed for it, 0.5.0 logged none, and it was not traced.
+When the managers' primary moved, its successor closed two coordinators' links with `snapshot read before the primary's first step or confirmation`. No transaction failed for it, 0.5.0 logged none, and it was not traced.
 
 ## Runs that are left out above
 
