@@ -1,109 +1,125 @@
 # Status
 
-The state of release 0.5.0, which only fixes bugs of 3f5e11b6. All tests and reviews named here are model-run. The version of this file at 3f5e11b6 has the speed, failover and scale targets with their results,
-and those at 78f3819f, d0d242a9 and a343d084 have the earlier testers' work and the costs of the earlier fixes. This one covers the work since a343d084.
+The state of release 0.6.0 in development, against 0.5.0 (85d957d2). All tests and reviews named here are model-run. The version of this file at 85d957d2 has the state of that release.
 
-## Open bugs, worst first
+## Targets
 
-The [known issues](../docs/known-issues.md) list the 19 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
+### One machine
 
-| Kind | Bugs | State |
-|---|---|---|
-| Commits missing from a restore | `cluster down` exits with 0, but `--latest` lacks the last commits [if the manager primary changes while the groups stop](bugs/archive/commit_after_group_stop_is_hidden.md): 2 of 24 stops of one host after another under load. The data directories keep them | Found last, **not attempted**. Its case [just after a start](bugs/archive/stop_after_start_hides_last_commit.md) fell from 4 of 17 stops to 0 of 72 |
-| Omitted changes | [Writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as in PostgreSQL | One fix was undone, and two models see no safe one. The promise needs a decision |
-| Outage, without a script | 27 s without commits on two coordinators, if the manager primary's host drops large packets just after another manager has returned | Seen twice, not reproduced in eight attempts |
-| Hang | Reports on links below 30 KB/s | Not attempted |
-| A failed restore | [A table that copies a materialized view's NULL of a domain](bugs/backup/table_from_materialized_view_drops_domain_constraint.md) | Found late, not attempted |
-| A stopped standby | [A bulk insert that outlasts the retention](bugs/archive/long_writer_outlives_log_of_standby.md) | Three designs, none built |
-| Starvation | Three kinds of retry with functions, triggers or advisory locks on busy rows. [One](bugs/retries/failed_commit_forgets_inherited_rows.md) is a **regression** of the fix of a more common starvation | Partly fixed |
-| A refused restore time | [After two faults of the clock](bugs/archive/earlier_jump_makes_time_ambiguous.md). A **regression** of the fix of a silent omission | Found late, not attempted |
-| Deadlocks in one lock order | [Interactive pipelines](bugs/hot_rows/parallel_locks_deadlock_in_one_order.md), and requests after the 32nd | A fix [lost committed rows](bugs/hot_rows/withdrawn_bulk_insert_loses_rows.md), and was removed |
-| Needless failures | The rest: retries, slow links, views, a slow stop and `make_interval` | Not attempted, or no fix keeps both promises |
+ca2c163d, which has the committed optimization profile, alternated with 85d957d2 on 32 otherwise idle cores. Cells list the three runs in order. The virtual CPUs waited 301, 226 and 121 s for their host in the runs of 0.5.0,
+and 145, 121 and 136 s in the others, so compare the third runs first. Later commits fix bugs only.
 
-Known without a script:
-
-- A restore past `add-group` fails if that group's log is damaged after its resize record, although a checkpoint of a later base backup could replace it.
-- `--time` can still take the wrong one of two moments if the log with the clock's correction is unreadable, or a stop spans the target. `cluster down` can accept an unfinished switch if the manager primary does not answer. Both are from reading.
-- Below cluster version 5, a promotion can omit commits if only the managers lack the archive after a restart of all nodes. Several fixes of resizes, of the feed and of handovers also need that version.
-- A function's result can skip a domain's `NOT NULL` or `NOT VALID` check in the cases that `docs/functions.md` lists. The words on `NOT VALID` were added to the manual, not fixed.
-- Three damaged stores are not merged, managers that all lose commits cannot always detect it, and a standby stops at a resize.
-
-## Fixed
-
-Three of the 13 scripts that were open at a343d084 pass, and so do 30 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each.
-The worst were unrestorable times around resizes, restores by time that silently omitted commits, an unchecked `EXECUTE` privilege, and a READ COMMITTED statement that ran again without end.
-
-These results, some of them earlier, are weaker than a full fix:
-
-- A resize does not switch while a member of a target is down. [No design](bugs/resize/switch_drops_third_copy.md) was found that also keeps three copies.
-- An error or a rollback waits up to 5 s until its locks are free, and the connection is then closed with 57P01. Only the case of a lost link is fixed.
-- Three sentences of the manual were narrowed instead of changing the product: a standby's report gets 40001 after row security is enabled, a restored cluster finishes a purge, and a retry after a failed commit keeps no advisory lock.
-- A parallel self-join gets 53200 at `query_memory_mb = 64`. A rewrite that retypes a column of a pending unique key gets 55006.
-- A standby still stops at a writer that stays prepared from before its base backup until after its creation. The rows that its restore copies for open writers never expire.
-- An ambiguous `--time` is refused, even if one of its moments was right. A foreign key's violation in `COPY` names no line, as in PostgreSQL, instead of a wrong one.
-- Three scripts of hot rows count deadlocks and retries instead of time, and `test_restores_before_during_and_after_resizes` expects nothing of a plain `--time` restore right after a switch.
-
-## What the testers found
-
-| Tester | Work | Finds |
-|---|---|---|
-| Core | A soak of 40 minutes with 277 faults and 376,000 transactions; 2,500 rounds of DDL beside writers | No loss or wrong answer. A hang and three kinds of starvation; three are fixed, one of them in part. The soak failed four timing checks at load averages of 100 to 190, mostly undiagnosed |
-| Clients | 100,000 writes under faults, 46,000 transactions of the feed, 74 variants of a CSV file, eight clients | Seven needless failures and misleading errors; all fixed |
-| Operator | Data and backups of all four releases on real processes; a full archive; S3 over TLS | Two needless failures; both fixed |
-| New seeds | 8,809 simulations, 30 random reports, 96 runs of random DDL; all 143 faults, twice | One bug of partitions, fixed. Two costs of the handover fix, one removed and one reduced |
-| Sanitizers | On real processes. ASan and UBSan: 617 scripts and 526 tests. TSan: 123 scripts and 218 tests. Random functions, DDL and cancellations under both | No report |
-| Of the fixes: archive, resizes | 266 restores, wide keys, a rolling upgrade | Three older bugs and one suspected silent omission; all fixed |
-| Of the fixes: SQL | 3,800 cases of deferred keys, 11 minutes of faults | **A regression that committed duplicates**, another regression, and an older bug; all fixed |
-| Of the last fixes: archive | Damaged objects, stops during resizes, clock faults | Two regressions, of which one is fixed; six older bugs, of which two are fixed and one, a loss, is narrowed |
-| Final histories | 20 recorded histories, the last four on 893f2e9b; 17 runs of an isolation checker | No loss or wrong answer. Two histories had the outage above, and one had starved migrations. One regression, open |
-| Of the last fix | One history with 124,000 transactions on the final source; 76 faults beside an archive, and its standby | The missing commits above, which 3f5e11b6 has too. The history had two undiagnosed delays of under 2 s without a fault |
-
-## Costs
-
-3f5e11b6 against 5eebfac6, alternately on one machine with 32 cores: 4 groups, 2 coordinators, TLS, 4 million accounts, and 8 s for each load. Cells list the three runs in order. The later commits change the archive's commands, and add a flush for each new history ID.
-In the first run of 5eebfac6, the virtual CPUs waited 174 s for their host, against at most 6 s in the others. The medians of the interactive, pipelined and Zipf loads are 1.7, 2.2 and 3.5% lower.
-
-| Load | Transactions/s, 3f5e11b6 | Now | Transfer p99 in ms, 3f5e11b6 | Now |
+| Figure | 0.5.0 | Now | Must | Met |
 |---|---|---|---|---|
-| Open loop at 60,000/s | 59,919, 60,019, 60,018 | 59,838, 59,992, 60,013 | 30, 42, 27 | 30, 56, 29 |
-| Interactive | 80,515, 79,654, 82,316 | 24,507, 79,490, 79,112 | 39, 41, 39 | 139, 44, 40 |
-| Pipelined | 112,545, 118,294, 113,883 | 84,984, 113,462, 111,384 | 26, 26, 26 | 45, 26, 26 |
-| Fee accounts | 54,653, 57,417, 54,228 | 53,144, 57,418, 54,860 | 60, 57, 60 | 62, 56, 61 |
-| Interactive, Zipf 0.99 | 4,243, 4,445, 4,168 | 4,449, 4,096, 3,806 | 2,884, 2,785, 3,113 | 2,556, 3,146, 3,342 |
+| 2 ms round trips: commits/s with ten fee accounts | 667, 773, 792 | 7,192, 6,692, 6,926 | | |
+| The same, over those without fees | 0.15, 0.11, 0.09 | 0.86, 0.78, 0.80 | 0.7 | Yes |
+| The same, Zipf 0.99 | 721, 773, 755 | 2,129, 2,466, 2,566 | 2 times | Yes |
+| The same, interactive p99 in ms | 1,851, 130, 89 | 95, 92, 93 | 0.9 times | No; not attempted |
+| The same, read p50 in ms | 39.9, 17.9, 12.0 | 10.5, 11.0, 10.5 | 0.75 times | No; not attempted |
+| An eighth of the reference layout: us per commit | 1,362, 1,327, 1,341 | 997, 919, 951 | 0.65 times | **No**: 0.71 |
+| The same: transfer p50 and p99 in ms | 8 / 25, 16 / 37, 9 / 20 | 19 / 48, 14 / 21, 15 / 41 | At most 5 ms more | **No**, in two of three |
+| A slow host: throughput over healthy | 0.88, 0.62, 0.53 | 1.06, 0.92, 0.98 | 0.75 | Yes |
+| The same: p99 over healthy | 6, 30, 40 | 1.4, 1.5, 1.7 | 3 | Yes; [one run with a milder fault](slow-hosts.md) had 3.2 |
+| The same, healthy: thousand commits/s, and p99 in ms | 80 / 100, 82 / 107, 91 / 97 | 89 / 114, 96 / 182, 96 / 99 | | |
+| **The wallet within 50 ms** (1 million accounts, 5 s) | 76,345, 64,011, 49,882 | 68,168, 48,609, 58,993 | 1.35 times | **No**. The median is 8% lower, within the noise |
+| The wallet's closed loop | 80,363, 67,380, 55,424 | 75,742, 54,010, 62,098 | At most 3% lower | **Not shown**: as above, and other runs had 6% less |
+| One client: transfer p50 in ms | 1.58, 1.73, 1.50 | 1.90, 1.52, 1.53 | No worse | Within the noise |
+| `skewed_accounts.py` over PostgreSQL, on a busy machine | 0.64 to 0.70 | 1.07, 0.87, 0.96 | 1.5 | No |
 
-[Where the time goes](time-breakdown.md) has the wallet at full size. These costs are from single runs on a loaded machine, and each bug's file has more:
+### The reference layout
 
-| Area | Cost |
+[The runs](full-size-0.6.md) had 14 to 31% of CPU steal on average, and neither release sustained 60,000/s from interactive clients. **No must of that layout is met**, and each needs a quieter cluster. All answers and the stored data were right.
+
+| Figure | 0.5.0 | Now |
+|---|---|---|
+| Pipelined closed loop, commits/s | 164,550, 191,860 | 205,180, 238,770 |
+| READ COMMITTED at 30,000/s, p99 in ms | 1,720, 2,490, 1,262 | 532, 606, 1,556; with fees 909, 1,049, 9,699 |
+| Zipf 0.99, commits/s | 580 | 1,850 |
+| Moves of primaries in 13 minutes | 65 | **151**, under more loads |
+
+Look at these first:
+
+1. **Placement does not settle under changing steal.** One machine held 15 primaries, where an even share is 6.
+2. **A suspected regression:** the interactive p50 was 34 to 47% higher in all four pairs. The grid and the moves are the candidates. The grid trades latency for CPU, although the main figure is a rate within a latency.
+3. The wallet's rate on one machine, with longer runs, to separate its 8% from the noise.
+4. A new manager primary closed two coordinators' links with `55000: snapshot read before the primary's first step or confirmation`. No transaction failed. Not traced.
+
+The round has used 96 core-hours of borrowed clusters, and about 62 of idle machines for comparisons.
+
+### Large ledger
+
+Measured at 0.2 and 1.9 GB, so all for 2 TB is extrapolated ([details](large-stores.md)). The hour on 2 billion rows has not run.
+
+| Row | State |
 |---|---|
-| Restores by time | They read the managers' log to its end. On S3, a target that is days old could take hours; **that was not measured** |
-| The archive | An added group can keep one more checkpoint. A group that is canceled very early leaves a few objects. `archive check` fails for times after a switch that cluster version 4 cannot restore |
-| Handovers | If all of a group's hosts are saturated, 5% packet loss can take over 10 s to move the primary: 3 of 6 trials at a load average of 237 |
-| Inlined functions | A write needs `EXECUTE` even if it leaves the indexed value unchanged. A `GRANT` or `COMMENT` on such a function gives 40001 to open writers |
-| A stopped coordinator | Its snapshots stay for 60 s unless it restarts, also after a clean stop. That delays `add-group` and `VACUUM FULL`, and `snapshard_snapshots` does not list that pin |
-| CI | The linters use half of the cores |
+| 1. Rollback of an insert | Done: standbys read under 1 MB at both sizes, against 0.5 and 2.5 GB |
+| 2. Filters and indexes | Within the cache. **Cost:** with evicted files and a 128 MB cache, the wallet's peak fell by a third; a later change won back 8%. A start still reads the whole retained log |
+| 3. Reseeding | Resumes from its source, and verifies while it copies. **Not from the other peer.** The transfer p99 stayed under twice its baseline in 5 of 6 runs |
+| 4 to 6. Batch jobs, partition keys, `CREATE INDEX` | Not started |
+| 7. `add-group` | Only the decision: keep the keys, and move built files |
+| 8. Reconciliation | 4.5 to 5.3 s became 1.4 to 1.8 s |
+| 9. Outbox | Flat at about 1,800 polls/s, against 1,305 falling to 752. The first poll after a restart still walks the deletions |
+| 10. Base backups | Parallel, and only changed files. **Not resumable** after a restart |
+
+### Other work
+
+| Area | Done | Missing |
+|---|---|---|
+| Known loss and outages | `--latest` after a stop; large packets (2.1 to 2.7 s in 32 attempts); slow coordinators (worst 8.1 s in simulation); readiness and `cluster stop`; endless seeding; S3, NFS and OpenSSL; the refusals that protect data; the [unsafe defaults](unsafe-defaults.md) | Some catalog values and printed definitions, a cascade's count of statement triggers, and `2026-05-Mar` in a cast from text ([list](strict-input.md)). A coordinator with pauses under 40 ms can still hold a row with a long queue for over 10 s. Fencing, 08007, `FOR KEY SHARE` and NULL in a domain's field are recorded as PostgreSQL's behavior; only the last two were run |
+| [Transaction layer](transaction-layer.md) | One stack of scopes, one failure path, one retry plan, one undo log; three starvations fixed; cluster version 4 removed; one backoff helper; the manual | **It is not smaller**: 15,320 lines against 14,952. Booleans fell from 86 to 37, but to about 50 with the enums and optionals that replace some. [Retention has several owners](transaction-layer-review.md). No fast path was deleted: four gain over 5%, two only save a round trip, and three were not timed. The model came after the code. Both issues of lock order and the one of `NOWAIT` remain |
+| Hot rows | [Reservable columns](reservable-columns.md) | Functions on data nodes; the shorter retry; increments in `ON CONFLICT` and `IN`. Increments have their own random workload, and meet the general one only in the feed's test |
+| CPU | [A time grid](pacing-grid.md) | Filling loops in turn (16%; it needs sessions that can move); cheaper bytes; all of the round trips. `BatchPacer` and `WritePacer` are still separate policies. A flush from the loop was rejected |
+| Slow machines | [Windows for each group, and placement by the manager](slow-hosts.md); the load view | Moving buckets by load; 256 groups; 1,000 machines; deleting the local rules, which version 5 needs |
+| Membership | [A model](membership-model.md), which refutes the simple removal of a voter | All code |
+| Planner | [Indexes for `IS NULL`, `OR`, `LIKE $1`, lists and partial orders](trial-plans.md): 1.1 to 3.7 ms against 10 to 246, on a loaded machine; PostgreSQL 0.1 to 0.9 | Statistics, and all else. The limit of 3 times PostgreSQL plus 1 ms is not shown |
+| Moving in, audit | Nothing | All |
+
+## Open bugs
+
+The [known issues](../docs/known-issues.md) list them, and [suspected bugs](suspected-bugs.md) those without a script. **Two are wrong results that 0.5.0 has too**: deleted rows in the feed after `ATTACH PARTITION`, and the collation of a dynamic row's fields. These have no script:
+
+- A possible slowdown: with an advisory lock and rows taken in opposite orders, 248 to 819 transactions finished in 20 s, against 463 to 1,592 on 0.5.0 (five noisy runs). The cause is unknown.
+- Nothing limits the transactions that wait for a slow manager or for cold reads, since the limit of 1,024 statements is gone. A coordinator's memory under overload was not measured again.
+- The grid also delays a batch job among paced clients, and no setting turns it off.
+- Machines that share a boot ID count as one host, and get no moves for CPU time. Bursts can still move the managers' primary.
+- Seed 730003 of `session_test` has a deadlock through inherited rows that is retried invisibly. The code before the restructuring fails that test in 1 of 300 seeds.
+- `ALTER COLUMN TYPE` or a new dump binds an inlined function with `COLLATE "C"` again, so an index of 0.5.0 on it becomes ASCII-only.
+- PostgreSQL refuses the `SET (reservable=true)` of a dump.
+- From 0.5.0: a restore past `add-group` fails if that group's log is damaged after its resize record; `--time` can take the wrong one of two moments if the log with the clock's correction is unreadable;
+  three damaged stores are not merged; a standby cluster stops at a resize.
+
+## What the independent testers found
+
+| Subject | Work | Finds |
+|---|---|---|
+| Transaction layer | Three traces; 5,000 new seeds of two simulations before the fixes and 2,000 after, 5,200 of the third; two histories | Five regressions, one an endless loop; all fixed. An older endless loop is open |
+| Reservable columns | Nine histories with 130,000 commits under faults, resizes and DDL; 32,000 statements against an undeclared table; 720 simulations | Nothing. No network partition, promotion or point-in-time restore was tried |
+| Archive and feed | Faults beside incremental backups; concurrent promotions; old copies | Two deletions of shared chunks, a regression with old copies, and three leaks of deleted rows; all fixed |
+| Storage | 38 wiped members, 32 kills, a nearly full disk | No wrong row. Eight costs that grow with the store |
+| Outages, windows, placement | Duty cycles, partial packet loss, full windows under faults | Three bugs, fixed. Concurrent `cluster stop` commands are open |
+| SQL, collations | 856 checks; an upgrade and restores of 0.5.0's expressions | An unrestorable backup and two more bugs of the collation fix; all fixed |
+| The feed's last fix | 1,800 stream checks; backlogs through failovers | Two regressions in the order of changes, fixed without a further review. An older leak through `ATTACH PARTITION` is open |
+| A newcomer | The README, and about 120 features | Nine false or outdated passages, corrected. No second trial followed |
+| Recorded histories | Ten on 7cb13522, with 1.4 million transactions and 125 faults. The later source changes the feed's order, collations of rows and one plan | No violation. The longest outage was 4.1 s. That checker has no reservable column |
 
 ## Tests that failed once
 
-[The changed tests](changed-fault-tests.md) have the earlier details and reviews.
+[The changed tests](changed-fault-tests.md) have the reviews.
 
 | Test | Cause |
 |---|---|
-| `test_writes_resume_after_the_loss_of_a_zone`, in CI on 49d34921 | [A needless handover on equally busy hosts](bugs/replication/shared_cpu_contention_causes_handover.md). Reproduced in 4 of 8 runs, and fixed; the test is unchanged |
-| `resize/wide_keys_of_bulk_load_crash_target` | [Copies of wide keys in each tick](bugs/resize/wide_keys_slow_event_loop.md) caused an election. Reproduced and fixed; the test is unchanged |
-| `archive/canceled_group_never_expires`, once under ASan | Probably the objects of a group that is canceled very early. **Unconfirmed, and not fixed** |
-| Eight scripts under ASan or TSan | No sanitizer report. They look like timeouts of the slower builds, and pass in the release build |
-| `test_random_ddl.py`, new seeds 41059 and 41132 | The test does not know a documented 42710. Not changed |
-| `degrade_by_loss`, `degrade_by_flush_delay` | The first versions of the handover fix. All eight such faults passed on 78b763cf |
-| `read_before_fee_transfer_stops_commits`, earlier | The 1 s `kPredecessorTimeout` on starved cores. Not changed |
-| `test_databases.py::test_statements_have_the_results_of_postgresql`, earlier | Still unconfirmed. It has not recurred |
+| `function_fuzzer` | A bound of `LIKE $1` was not UTF-8. Fixed in the product |
+| `RandomTrialTest` at version 5, `ResizeTest.LostSourceOfANewGroupDelaysOnlyItsOwnRows`, `test_disclosure.py`, `check_misses_damage_before_upload`, a mutation entry | They expected behavior or bytes that this release changes. Adapted and reviewed |
+| `repeated_unsent_truncation_exceeds_catalog_limit` | Its silent consumer met `wal_sender_timeout` at a load average of 120. The script now turns that off |
+| `unpreempted_steps_block_event_loop` | At that load, a statement of 0.16 s (0.18 s on 0.5.0) took 2.5 s, and its session expired. Not changed |
+| `write_to_unavailable_group_closes_connection`, at a load average of 110; `bulk_loads_evade_export_backlog_limit`, under a limit of 8 GB; one unidentified test of the manager | **Causes unconfirmed.** Each passed when it ran again |
 
 ## Not checked
 
-- The whole suite under ASan or TSan, and either on the final code. The last runs were on a2bb2e74 and 3f107169.
-- The whole mutation run. Most new rules have no mutation entry.
-- 20,000 new seeds of each simulation, any new seed on the final code, and a soak of a whole hour.
-- Debezium, for which no package was found, and the assumptions about OpenSSL and the kernel against their sources.
+- Sanitizers, and the mutation run apart from a sample of six. The unit tests of the pacing, the windows and the placement were not seen failing on the old code.
+- TPC-C, `payments`, `cards`, `marketplace`, pgbench and sysbench, and PostgreSQL beside the idle runs. The manual's figures for those are from 0.5.0.
+- Bulk loading with a small cache against 0.5.0, real NFS, AWS, and the padded links' cost at scale.
 
 ## Unapplied work
 
-b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain. 6cf2ba42 keeps a primary through bursts of CPU steal, and lacks a run of the whole suite.
+b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain.
