@@ -72,6 +72,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   SessionId session_id = 0;
   int pending_request_count = 0;
   std::optional<OpenSession> deferred_open_request;  // Until the state is confirmed.
+  uint64_t unanswered_read_count = 0;  // Until that, and until the first step is applied.
   SnapshotVersion sent_version = 0;
   std::optional<uint64_t> delta_sharing_incarnation;
   std::shared_ptr<SentDeltas> sent_deltas;  // Of all links with that incarnation.
@@ -176,6 +177,7 @@ void ManagerPrimary::ConfirmState() {
     if (const auto request = std::exchange(connection->deferred_open_request, std::nullopt)) {
       CHECK_OK(Handle(*connection, *request));
     }
+    AnswerSnapshotReads(*connection);
   }
 }
 
@@ -249,17 +251,21 @@ void ManagerPrimary::AdaptUpdate(Connection& connection,
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
-  if (!IsHistoryIdApplied() || !is_state_confirmed_) {
-    return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                     "snapshot read before the primary's first step or confirmation");
-  }
   RETURN_IF_ERROR(CheckKnownVersion(request.known_version, store_.GetState()));
   connection.sent_version = std::max(connection.sent_version, request.known_version);
-  session_protocol::SnapshotRead reply{.epoch = log_.GetEpoch(),
-                                       .update = BuildStateUpdate(store_, connection.sent_version)};
-  AdaptUpdate(connection, reply.update);
-  SendInParts(*connection.link, std::move(reply));
+  ++connection.unanswered_read_count;
+  AnswerSnapshotReads(connection);
   return {};
+}
+
+void ManagerPrimary::AnswerSnapshotReads(Connection& connection) {
+  if (!IsHistoryIdApplied() || !is_state_confirmed_) return;
+  for (; connection.unanswered_read_count > 0; --connection.unanswered_read_count) {
+    session_protocol::SnapshotRead reply{
+        .epoch = log_.GetEpoch(), .update = BuildStateUpdate(store_, connection.sent_version)};
+    AdaptUpdate(connection, reply.update);
+    SendInParts(*connection.link, std::move(reply));
+  }
 }
 
 Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
@@ -438,8 +444,8 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
   proposed_steps_.pop_front();
   CHECK_EQ(requests.size(), opened_session_ids.size());
   const ManagerState& state = store_.GetState();
-  if (!read_validator_.IsStarted())
-    read_validator_.Start(state.GetVersion(), state.ListDeferredIds());
+  const bool is_first_step = !read_validator_.IsStarted();
+  if (is_first_step) read_validator_.Start(state.GetVersion(), state.ListDeferredIds());
   read_validator_.RecordStep(state.GetVersion(),
                              [&](TransactionId id) { return state.IsInFlight(id); });
 
@@ -458,6 +464,9 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
                requests[request_index].request);
   }
 
+  if (is_first_step) {
+    for (const auto& [id, connection] : connections_) AnswerSnapshotReads(*connection);
+  }
   AnnounceStateChanges();
   for (Function<void()>& callback : callbacks) callback();
 }

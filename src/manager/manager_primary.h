@@ -76,6 +76,8 @@ class ManagerPrimary {
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status Handle(Connection& connection, session_protocol::ReportStalls report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
+  // Does nothing before this primary serves coordinators.
+  void AnswerSnapshotReads(Connection& connection);
   // For the heartbeat of an active group.
   void RecordGroupProgress(GroupId group, const group_protocol::Heartbeat& heartbeat);
   void ExpireBlockingCoordinators(std::span<const uint16_t> coordinator_indexes);

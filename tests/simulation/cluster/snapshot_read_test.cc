@@ -206,6 +206,37 @@ TEST(WitnessTest, ReportsAReplacement) {
   EXPECT_EQ(AskWitness(cluster, 1), (MemberEpoch{.term = 1, .member_generations = {0, 0, 1}}));
 }
 
+TEST(NewManagerPrimaryTest, AnswersEarlySnapshotReadsOnceItsStateIsConfirmed) {
+  SimulatedCluster cluster;
+  Simulation& simulation = cluster.simulation;
+  simulation.RunFor(seconds(1));
+  std::vector<SimulatedNode*> stopped_nodes = {&cluster.GetNode(GetManagerId(0))};
+  for (SimulatedNode& node : simulation.GetNodes()) {
+    if (node.GetId().role != NodeRole::kManager) stopped_nodes.push_back(&node);
+  }
+  for (SimulatedNode* node : stopped_nodes) node->Kill();
+  simulation.RunFor(seconds(2));
+  SimulatedNode& client = simulation.AddNode(
+      GetCoordinatorId(9), [](NodeEnvironment&) { return std::make_unique<int>(); });
+  CHECK_OK(client.Start());
+  RecordingHandler handler;
+  const std::unique_ptr<Link> link = client.GetEnvironment().network.Connect(
+      cluster.deployment.FindPrimary(GetManagerId(0))->GetId(), Service::kManagerSession, handler);
+  for (int count = 0; count < 2; ++count)
+    link->Send(session_protocol::Request(session_protocol::ReadSnapshot{}));
+  simulation.RunFor(seconds(1));
+  EXPECT_THAT(handler.messages, testing::IsEmpty());
+
+  for (SimulatedNode* node : stopped_nodes) CHECK_OK(node->Start());
+  simulation.RunFor(seconds(5));
+  EXPECT_FALSE(handler.is_closed);
+  ASSERT_THAT(handler.messages, testing::SizeIs(2));
+  for (const std::string& message : handler.messages) {
+    EXPECT_TRUE(std::holds_alternative<session_protocol::SnapshotRead>(
+        *Decode<session_protocol::Reply>(message)));
+  }
+}
+
 // The standbys elect at once because their links close, while the old primary needs its timeout.
 TEST(DeposedManagerTest, ServesNoStaleSnapshotToABusyProxy) {
   SimulatedCluster cluster;
