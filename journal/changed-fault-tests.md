@@ -319,4 +319,4 @@ Model-run, by a tester that did not write the changes.
 | `FailureDetectorExpiresSessionsByTheirLastSignal` | It skips `RecordOverdueTime` | Model-run: weaker at first, because it skipped every other command. It now skips only that one |
 | `TurnPacerTest` and `PollingPolicyTest` | Merged into `PacingPolicyTest` | Model-run: as strict on the policies, by reading. One assertion is gone: that `CountRunnableThreads()` can read `/proc/loadavg` |
 | `AdmissionControlTest`, `primary_placement_test.cc` | The limit of running statements is gone; a type was renamed | Model-run: as strict for what remains, by reading. The work on slow hosts changed nothing in `tests/faults` or `tests/regressions` |
-| `PrimaryMoveTest.SeverePausesMoveAPrimaryWithinSeconds` | The interruptions of the pauses were shortened from 400 to 250 ms | Model-run: weaker than its first form. It is a new test, and no test covers longer interruptions |
+| `PrimaryMoveTest.SeverePausesMoveAPrimaryWithinSeconds` | The interruptions of the pauses were shortened from 400 to 250 ms | Model-run: weaker than its first form. [Since restored](settled-placement.md#interrupted-pauses) |

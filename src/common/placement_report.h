@@ -44,9 +44,10 @@ struct PlacementReport {
   std::optional<uint16_t> primary_zone_member;
   uint32_t requests_per_second = 0;
   uint32_t locking_requests_per_second = 0;  // A part of requests_per_second.
+  uint32_t round_trip_us = 0;                // The mean of its probes to both standbys.
 
   SNAPSHARD_FIELDS(members, proposal, is_pinned, primary_zone_member, requests_per_second,
-                   locking_requests_per_second)
+                   locking_requests_per_second, round_trip_us)
 };
 
 }  // namespace snapshard

@@ -20,9 +20,18 @@ constexpr Duration kEligibilityDuration = 3s;
 // The unit of work is a request per second.
 constexpr double kIdlePrimaryWork = 100;
 constexpr double kStandbyWorkPerLockingRequest = 1.0 / 3;
-constexpr double kWorkSmoothingFactor = 0.25;
+constexpr double kSmoothingFactor = 0.25;
 constexpr double kMinAvailableShare = 0.05;
-constexpr double kShareNoise = 0.1;
+// Bursts of steal last up to 200 s, so a host's mean share covers about 5 minutes.
+constexpr double kMeanShareSmoothingFactor = 1.0 / 300;
+// A share is exceptional if it differs from the host's mean by this multiple of the median steal,
+// or by this fraction of the mean.
+constexpr double kStealBurstFactor = 2.5;
+constexpr double kMaxDeviationFraction = 2.0 / 3;
+// Shares count as equal if they differ by less than this plus half of the median steal.
+constexpr double kMinShareNoise = 0.1;
+// Steal raises a primary's mean round trip by less than this for each percent.
+constexpr double kMaxRoundTripMsPerStolenPercent = 1.5;
 
 // A host is contended if a member's loop waits for a CPU for more of its time than this.
 constexpr int kContendedPercent = 20;
@@ -33,6 +42,8 @@ constexpr int kScoreDecrement = 100;
 constexpr int kMoveScore = 400;
 // The source's delay must exceed the target's delay after the move by this factor.
 constexpr double kMinDelayRatio = 1.15;
+// A return needs a lower ratio for the reverse move, so that noise causes no cycle.
+constexpr double kMaxReturnDelayRatio = 1.05;
 // A host is slow, and not just busy, if another has this multiple of its available share.
 constexpr double kSlowHostShareRatio = 2;
 
@@ -41,6 +52,12 @@ constexpr Duration kSettlingTime = 2s;
 constexpr Duration kMinArrivalInterval = 500ms;
 // A host that a primary has left gets no other for this long, unless that one is degraded.
 constexpr Duration kQuarantineDuration = 5min;
+
+double ComputeMedian(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
 
 bool IsWithin(TimePoint now, TimePoint start_time, Duration duration) {
   return start_time > now - duration;
@@ -53,6 +70,11 @@ double PrimaryBalancer::Host::EstimateDelay(double extra_work) const {
   return (work + extra_work) / (cpu_count * available_share * available_share);
 }
 
+// An even share is a third of its members. With half of them, two hosts can relieve a third one.
+bool PrimaryBalancer::Host::CanAcceptPrimary() const {
+  return primary_count < std::max((member_count + 1) / 2, 2);
+}
+
 void PrimaryBalancer::HandleReport(TimePoint now, GroupId group_id, uint16_t primary_index,
                                    const PlacementReport& report) {
   const auto [entry, is_new] = groups_.try_emplace(group_id);
@@ -60,14 +82,20 @@ void PrimaryBalancer::HandleReport(TimePoint now, GroupId group_id, uint16_t pri
   if (group.move && group.reporting_index == primary_index) return;
   group.move.reset();
   group.primary_index = primary_index;
-  if (std::exchange(group.reporting_index, primary_index) != primary_index)
+  const uint8_t stolen_percent = report.members[primary_index].host_load.stolen_percent;
+  if (std::exchange(group.reporting_index, primary_index) != primary_index || is_new) {
     group.contention_score = 0;
+    group.round_trip_ms = report.round_trip_us / 1000.0;
+    group.stolen_percent = stolen_percent;
+  }
+  group.round_trip_ms += kSmoothingFactor * (report.round_trip_us / 1000.0 - group.round_trip_ms);
+  group.stolen_percent += kSmoothingFactor * (stolen_percent - group.stolen_percent);
   group.report = report;
   group.report_time = now;
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     if (report.members[index].can_succeed) group.eligible_times[index] = now;
   }
-  const double factor = is_new ? 1 : kWorkSmoothingFactor;
+  const double factor = is_new ? 1 : kSmoothingFactor;
   group.primary_work +=
       factor * (kIdlePrimaryWork + report.requests_per_second - group.primary_work);
   group.standby_work +=
@@ -100,12 +128,13 @@ PrimaryBalancer::Host* PrimaryBalancer::FindHost(const Group& group, uint16_t me
 
 void PrimaryBalancer::UpdateHosts(TimePoint now) {
   struct Totals {
-    int member_count = 0;
+    double stolen_percent = 0;
     double used_percent = 0;
     double busy_percent = 0;
     double process_millicores = 0;
   };
-  for (auto& [cpu_set_id, host] : hosts_) host.work = host.cpu_count = host.lost_percent = 0;
+  for (auto& [cpu_set_id, host] : hosts_)
+    host.work = host.cpu_count = host.member_count = host.primary_count = host.lost_percent = 0;
   std::map<uint64_t, Totals> host_totals;
   for (const auto& [group_id, group] : groups_) {
     for (uint16_t index = 0; index < kMemberCount; ++index) {
@@ -115,8 +144,10 @@ void PrimaryBalancer::UpdateHosts(TimePoint now) {
       host.cpu_count = load.cpu_count;
       host.lost_percent = std::max(host.lost_percent, load.cpu_wait_percent + load.stolen_percent);
       host.work += index == group.primary_index ? group.primary_work : group.standby_work;
+      ++host.member_count;
+      host.primary_count += index == group.primary_index ? 1 : 0;
       Totals& totals = host_totals[load.cpu_set_id];
-      ++totals.member_count;
+      totals.stolen_percent += load.stolen_percent;
       totals.used_percent += load.used_percent;
       totals.busy_percent += load.busy_percent;
       totals.process_millicores += load.process_millicores;
@@ -126,49 +157,80 @@ void PrimaryBalancer::UpdateHosts(TimePoint now) {
     Host& host = hosts_[cpu_set_id];
     const double own_percent = totals.process_millicores / 10 / host.cpu_count;
     // Other processes' threads with a lowered priority take little from the data nodes.
-    const double foreign_percent = std::min(totals.used_percent / totals.member_count - own_percent,
-                                            totals.busy_percent / totals.member_count);
-    host.available_share = std::clamp(1 - foreign_percent / 100, kMinAvailableShare, 1.0);
+    const double foreign_percent = std::min(totals.used_percent / host.member_count - own_percent,
+                                            totals.busy_percent / host.member_count);
+    host.current_share = std::clamp(1 - foreign_percent / 100, kMinAvailableShare, 1.0);
+    host.stolen_share = totals.stolen_percent / host.member_count / 100;
   }
   std::erase_if(hosts_, [&](const auto& entry) {
     return entry.second.cpu_count == 0 &&
            !IsWithin(now, entry.second.last_move_time, kQuarantineDuration);
   });
+  UpdateAvailableShares();
+}
+
+// Where most hosts have steal, each has bursts of it, and a primary that followed them would move
+// for ever. Without steal, the current shares count.
+void PrimaryBalancer::UpdateAvailableShares() {
+  std::vector<double> current_shares;
+  std::vector<double> stolen_shares;
+  for (const auto& [cpu_set_id, host] : hosts_) {
+    if (host.cpu_count == 0) continue;
+    current_shares.push_back(host.current_share);
+    stolen_shares.push_back(host.stolen_share);
+  }
+  if (current_shares.empty()) return;
+  // It rises at once, because a load that starts raises the steal of all hosts.
+  median_stolen_share_ = std::max(ComputeMedian(std::move(stolen_shares)),
+                                  median_stolen_share_ * (1 - kMeanShareSmoothingFactor));
+  const double median_share = ComputeMedian(std::move(current_shares));
+  for (auto& [cpu_set_id, host] : hosts_) {
+    if (host.cpu_count == 0) continue;
+    host.mean_share_offset +=
+        kMeanShareSmoothingFactor * (host.current_share - median_share - host.mean_share_offset);
+    const double mean_share =
+        std::clamp(median_share + host.mean_share_offset, kMinAvailableShare, 1.0);
+    const double max_deviation =
+        std::min(kStealBurstFactor * median_stolen_share_, kMaxDeviationFraction * mean_share);
+    host.available_share =
+        std::abs(host.current_share - mean_share) > max_deviation ? host.current_share : mean_share;
+  }
 }
 
 std::optional<uint16_t> PrimaryBalancer::FindBestStandby(const Group& group, const auto& accept) {
   std::optional<uint16_t> best_index;
-  double best_delay = 0;
+  std::pair<bool, double> best_cost;
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     const Host* host = FindHost(group, index);
     if (index == group.primary_index || host == nullptr ||
         group.eligible_times[index] <= group.report_time - kEligibilityDuration || !accept(*host))
       continue;
-    const double delay = host->EstimateDelay(group.GetRoleWork());
-    if (best_index && delay >= best_delay) continue;
+    const std::pair cost(!host->CanAcceptPrimary(), host->EstimateDelay(group.GetRoleWork()));
+    if (best_index && cost >= best_cost) continue;
     best_index = index;
-    best_delay = delay;
+    best_cost = cost;
   }
   return best_index;
 }
 
-bool PrimaryBalancer::IsWorthMoving(const Group& group, const Host& source, const Host& target) {
+double PrimaryBalancer::ComputeDelayRatio(const Group& group, const Host& source,
+                                          const Host& target) const {
   Host compared_source = source;
-  if (std::abs(source.available_share - target.available_share) <= kShareNoise)
+  if (std::abs(source.available_share - target.available_share) <=
+      kMinShareNoise + median_stolen_share_ / 2)
     compared_source.available_share = target.available_share;
-  return source.lost_percent > kContendedPercent &&
-         compared_source.EstimateDelay() >
-             kMinDelayRatio * target.EstimateDelay(group.GetRoleWork());
+  return compared_source.EstimateDelay() / target.EstimateDelay(group.GetRoleWork());
 }
 
 std::optional<uint16_t> PrimaryBalancer::FindLessContendedStandby(TimePoint now,
                                                                   const Group& group) {
   const Host* source = FindHost(group, group.primary_index);
-  if (source == nullptr) return std::nullopt;
+  if (source == nullptr || source->lost_percent <= kContendedPercent) return std::nullopt;
   const bool is_chosen =
       group.report.is_pinned || group.report.primary_zone_member == group.primary_index;
   return FindBestStandby(group, [&](const Host& target) {
-    return &target != source && IsWorthMoving(group, *source, target) &&
+    return &target != source && target.CanAcceptPrimary() &&
+           ComputeDelayRatio(group, *source, target) > kMinDelayRatio &&
            (!is_chosen ||
             target.available_share >= kSlowHostShareRatio * source->available_share) &&
            !IsWithin(now, std::max(target.last_contention_time, target.last_degradation_time),
@@ -185,12 +247,23 @@ bool PrimaryBalancer::CanReturn(TimePoint now, const Group& group, uint16_t targ
       source->available_share >= kSlowHostShareRatio * target->available_share)
     return false;
   if (group.report.primary_zone_member == target_index) return true;
+  if (std::max(target->lost_percent, source->lost_percent) <= kContendedPercent) return true;
   Host relieved_source = *source;
   Host loaded_target = *target;
   relieved_source.work -= group.GetRoleWork();
   loaded_target.work += group.GetRoleWork();
-  loaded_target.lost_percent = std::max(target->lost_percent, source->lost_percent);
-  return !IsWorthMoving(group, loaded_target, relieved_source);
+  return ComputeDelayRatio(group, loaded_target, relieved_source) <= kMaxReturnDelayRatio;
+}
+
+// The comparison of the hosts' shares covers steal, over a longer time than a primary's own rules.
+bool PrimaryBalancer::IsExplainedBySteal(const Group& group, HandoverCause cause) {
+  const Host* source = FindHost(group, group.primary_index);
+  const auto shares_host = [&](uint16_t offset) {
+    return FindHost(group, (group.primary_index + offset) % kMemberCount) == source;
+  };
+  return (cause == HandoverCause::kSlowNetwork || cause == HandoverCause::kLastingPauses) &&
+         !shares_host(1) && !shares_host(2) &&
+         group.round_trip_ms < kMaxRoundTripMsPerStolenPercent * group.stolen_percent;
 }
 
 void PrimaryBalancer::HandleProposal(TimePoint now, Group& group, HandoverRequest proposal) {
@@ -199,6 +272,7 @@ void PrimaryBalancer::HandleProposal(TimePoint now, Group& group, HandoverReques
         !CanReturn(now, group, *proposal.target))
       return;
   } else {
+    if (IsExplainedBySteal(group, proposal.cause)) return;
     proposal.target = FindBestStandby(group, [&](const Host& host) {
       return !IsWithin(now, host.last_degradation_time, kQuarantineDuration);
     });
@@ -251,9 +325,13 @@ void PrimaryBalancer::StartMove(TimePoint now, Group& group, HandoverRequest mov
   if (source != nullptr) source->last_move_time = now;
   if (!move.target) return;
   group.primary_index = *move.target;
-  if (source != nullptr) source->work -= group.GetRoleWork();
+  if (source != nullptr) {
+    source->work -= group.GetRoleWork();
+    --source->primary_count;
+  }
   if (Host* target = FindHost(group, *move.target)) {
     target->work += group.GetRoleWork();
+    ++target->primary_count;
     target->last_move_time = target->last_arrival_time = now;
   }
 }

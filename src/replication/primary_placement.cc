@@ -43,11 +43,13 @@ constexpr Duration kDelayPerCpuWaitPercent = 500us;
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
-// Pauses are measured at this resolution, for this long after a slow window.
+// Pauses are measured at this resolution, for this long after a slow window or a late probe.
 constexpr Duration kActivityInterval = 4ms;
 constexpr Duration kPauseMeasurementDuration = 7s;
+constexpr Duration kMinSuspectProbeDelay = 15ms;
 // Shorter pauses come in bursts on any virtual machine, so they count only after many windows.
 constexpr int kSeverePausePercent = 60;
+constexpr Duration kMinSeverePausedTime = 400ms;  // In one window.
 // A longer time without a pause ends a series, and does not lower its percentage.
 constexpr Duration kMaxTimeBetweenPauses = 100ms;
 constexpr size_t kLastingPauseWindowCount = 20;
@@ -74,6 +76,10 @@ bool HasMuchMoreSteal(int percent, int baseline_percent) {
 bool IsSaturatedByProcess(const HostLoad& load) {
   return load.busy_percent >= kBusyCpuPercent && load.process_percent >= kDominantProcessPercent &&
          load.stolen_percent < kStarvedStolenPercent;
+}
+
+bool ArePausesSevere(Duration paused_time, Duration time_between_pauses) {
+  return paused_time * 100 > (paused_time + time_between_pauses) * kSeverePausePercent;
 }
 
 // Returns the number of windows in which the condition held.
@@ -281,12 +287,17 @@ std::optional<HandoverRequest> PrimaryPlacement::EndWindow(Duration now,
 PlacementReport PrimaryPlacement::BuildReport(const Observation& observation) const {
   PlacementReport report{.is_pinned = state_.is_pinned};
   report.members[member_index_].host_load = observation.host_load;
+  Samples round_trips;
   for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
+    const Samples& samples = window_.standbys[standby].round_trips;
+    round_trips.Add(samples.total, samples.count);
     report.members[GetMemberIndex(standby)] = {
         window_.standbys[standby].host_load.value_or(HostLoad()),
         observation.can_standby_succeed[standby] &&
             slow_standbys_[standby].count() < kDegradedWindowCount};
   }
+  if (round_trips.count > 0)
+    report.round_trip_us = static_cast<uint32_t>(round_trips.total / round_trips.count / 1us);
   if (options_.is_preferred_member_in_primary_zone)
     report.primary_zone_member = options_.preferred_member;
   return report;
@@ -323,8 +334,7 @@ bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
 bool PrimaryPlacement::IsSlowOnlyByMildPauses() const {
   const Samples& delays = window_.probe_delays;
   return window_.paused_time && delays.count > 0 &&
-         *window_.paused_time * 100 <=
-             (*window_.paused_time + window_.time_between_pauses) * kSeverePausePercent &&
+         !ArePausesSevere(*window_.paused_time, window_.time_between_pauses) &&
          std::ranges::none_of(window_.standbys, [&](const StandbySamples& samples) {
            return samples.round_trips.SubtractFromMean(delays.total / delays.count).HasSlowMean();
          });
@@ -346,9 +356,15 @@ std::optional<HandoverRequest> PrimaryPlacement::CheckDegradation(Duration now,
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_degraded_standby = UpdateDegradedStandbys();
   const Duration scheduling_delay = EstimateSchedulingDelay(observation.host_load);
-  const bool is_window_slow =
-      UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby && !is_busy;
-  if (is_window_slow && IsPlacedByManager())
+  // The few probes of a window can miss its pauses.
+  const Samples& standby_link = window_.standby_round_trips;
+  const bool is_paused_alone = window_.paused_time >= kMinSeverePausedTime &&
+                               ArePausesSevere(*window_.paused_time, window_.time_between_pauses) &&
+                               scheduling_delay == Duration::zero() && standby_link.count > 0 &&
+                               standby_link.max < kMinExcessLatency;
+  const bool is_window_slow = (UpdateSlowLinks(scheduling_delay) || is_paused_alone) &&
+                              !is_network_busy && !has_degraded_standby && !is_busy;
+  if ((is_window_slow || window_.probe_delays.max >= kMinSuspectProbeDelay) && IsPlacedByManager())
     pause_measurement_end_time_ = now + kPauseMeasurementDuration;
   const bool is_mild = is_window_slow && IsSlowOnlyByMildPauses();
   const bool has_lasting_pauses = RecordWindow(mild_pauses_, is_mild) >= kLastingPauseWindowCount;

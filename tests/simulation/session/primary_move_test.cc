@@ -103,9 +103,9 @@ TEST_F(PrimaryMoveTest, MildPausesMoveAPrimaryOnlyIfTheyLast) {
 }
 
 TEST_F(PrimaryMoveTest, SeverePausesMoveAPrimaryWithinSeconds) {
-  for (int count = 0; count < 6; ++count) {
+  for (int count = 0; count < 5; ++count) {
     RunWithPauses(1s, 40ms, 50ms);
-    simulation_.RunFor(250ms);
+    simulation_.RunFor(400ms);
   }
   EXPECT_NE(ListPrimaryIndexes().front(), 0);
 }

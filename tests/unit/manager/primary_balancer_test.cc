@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bitset>
 #include <random>
 #include <vector>
 
@@ -23,6 +24,7 @@ class ModelCluster {
   struct Host {
     uint64_t cpu_set_id = 0;
     uint8_t foreign_percent = 0;
+    uint8_t stolen_percent = 0;  // A part of foreign_percent.
     uint8_t cpu_wait_percent = 50;
   };
 
@@ -42,8 +44,9 @@ class ModelCluster {
     size_t target_host = 0;
   };
 
-  explicit ModelCluster(size_t host_count = 8, size_t group_count = 16)
-      : hosts(host_count), groups(group_count) {
+  explicit ModelCluster(size_t host_count = 8, size_t group_count = 16,
+                        bool rotates_members = false)
+      : hosts(host_count), groups(group_count), rotates_members(rotates_members) {
     for (size_t index = 0; index < host_count; ++index) hosts[index].cpu_set_id = index + 1;
     Run(2s);
   }
@@ -82,23 +85,26 @@ class ModelCluster {
     return counts;
   }
 
-  std::vector<Host> hosts;
-  std::vector<Group> groups;
-
- private:
   GroupId GetGroupCount() const { return static_cast<GroupId>(groups.size()); }
 
   size_t GetHost(GroupId id, uint16_t member_index) const {
-    return (id * kMemberCount + member_index) % hosts.size();
+    const size_t rotation = rotates_members ? id * kMemberCount / hosts.size() : 0;
+    return (id * kMemberCount + (member_index + rotation) % kMemberCount) % hosts.size();
   }
 
+  std::vector<Host> hosts;
+  std::vector<Group> groups;
+  bool rotates_members = false;  // Spreads member 0 evenly where 3 divides the number of hosts.
+
+ private:
   PlacementReport BuildReport(GroupId id) const {
     const Group& group = groups[id];
     PlacementReport report = group.report;
     for (uint16_t index = 0; index < kMemberCount; ++index) {
       const Host& host = hosts[GetHost(id, index)];
       const size_t member_count = groups.size() * kMemberCount / hosts.size();
-      report.members[index] = {{.busy_percent = 100,
+      report.members[index] = {{.stolen_percent = host.stolen_percent,
+                                .busy_percent = 100,
                                 .used_percent = 100,
                                 .cpu_wait_percent = host.cpu_wait_percent,
                                 .cpu_set_id = host.cpu_set_id,
@@ -288,6 +294,150 @@ TEST(PrimaryBalancerTest, AnyConstantLoadSettles) {
     }
     cluster.Run(30min);
     EXPECT_THAT(cluster.Run(15min), IsEmpty());
+  }
+}
+
+// The CPU steal in percent of the reference layout's 12 data hosts, in intervals of 27 s.
+constexpr Duration kStealInterval = 27s;
+constexpr std::array<std::array<uint8_t, 28>, 12> kRecordedSteal = {{
+    {49, 17, 30, 10, 20, 18, 33, 44, 35, 50, 45, 5,  18, 3,
+     12, 12, 17, 3,  8,  22, 22, 7,  26, 26, 20, 18, 32, 29},
+    {31, 26, 41, 28, 24, 23, 41, 37, 24, 23, 7,  7,  8,  14,
+     18, 4,  11, 24, 33, 12, 15, 18, 7,  9,  39, 29, 27, 38},
+    {5, 8, 35, 20, 47, 27, 52, 4,  5,  3,  18, 3, 24, 3,
+     3, 5, 13, 6,  2,  7,  18, 12, 11, 10, 6,  3, 12, 7},
+    {10, 17, 15, 20, 33, 30, 40, 16, 25, 35, 10, 10, 21, 38,
+     42, 51, 25, 17, 25, 33, 17, 17, 28, 8,  36, 6,  22, 7},
+    {8,  37, 30, 36, 23, 32, 31, 24, 27, 22, 36, 25, 34, 16,
+     22, 38, 31, 31, 29, 25, 25, 25, 34, 28, 18, 34, 21, 26},
+    {6,  22, 26, 23, 28, 17, 25, 17, 13, 12, 3,  7,  10, 7,
+     11, 14, 31, 13, 7,  3,  28, 8,  5,  14, 24, 12, 17, 10},
+    {23, 17, 26, 19, 18, 12, 14, 2, 5,  9,  5,  12, 5,  20,
+     42, 18, 17, 12, 3,  21, 33, 6, 22, 24, 29, 55, 53, 48},
+    {1,  17, 25, 3,  1,  1,  10, 57, 55, 45, 18, 11, 30, 43,
+     36, 30, 24, 37, 28, 26, 22, 13, 16, 22, 33, 26, 36, 31},
+    {12, 34, 20, 14, 16, 38, 11, 3,  14, 26, 1,  20, 38, 27,
+     29, 30, 19, 28, 33, 47, 3,  15, 23, 30, 20, 24, 8,  18},
+    {26, 25, 13, 12, 14, 19, 24, 16, 28, 21, 15, 24, 26, 31,
+     20, 27, 24, 27, 29, 28, 28, 24, 21, 19, 20, 20, 26, 22},
+    {41, 52, 41, 49, 47, 51, 25, 34, 18, 23, 7,  19, 34, 29,
+     30, 29, 9,  8,  42, 52, 27, 45, 39, 13, 19, 25, 13, 11},
+    {3,  9,  19, 22, 27, 21, 27, 18, 15, 15, 5,  34, 35, 44,
+     32, 14, 41, 27, 20, 13, 28, 37, 32, 23, 33, 44, 34, 18},
+}};
+
+// The reference layout under kRecordedSteal. Each host repeats a random row from a random column,
+// with further noise in each second. Steal and primaries slow a host's round trips, and its
+// primaries then propose a handover as PrimaryPlacement does.
+class StolenCluster : public ModelCluster {
+ public:
+  explicit StolenCluster(uint32_t seed)
+      : ModelCluster(12, 64, /*rotates_members=*/true), generator_(seed) {
+    for (size_t index = 0; index < hosts.size(); ++index)
+      trace_offsets_.push_back(generator_() % (kRecordedSteal.size() * kRecordedSteal[0].size()));
+  }
+
+  std::vector<Move> RunWithSteal(Duration duration) {
+    std::vector<Move> moves;
+    for (Duration time{}; time < duration; time += 1s, elapsed_time_ += 1s) {
+      UpdateLoads();
+      for (Move move : Run(1s)) {
+        move.time += time;
+        moves.push_back(move);
+        terms_[move.group] = {elapsed_time_ + 15s, elapsed_time_ + 35s, {}};
+      }
+      max_primary_count = std::max(max_primary_count, std::ranges::max(CountPrimaries()));
+    }
+    return moves;
+  }
+
+  std::array<int, 12> extra_foreign_percents{};
+  std::array<Duration, 12> extra_round_trip_times{};
+  int max_primary_count = 0;
+
+ private:
+  struct Term {
+    Duration min_end_time{};
+    Duration return_time{};
+    std::bitset<7> slow_windows;
+  };
+
+  void UpdateLoads() {
+    constexpr int kTunnelPercent = 15;
+    const std::vector<int> primary_counts = CountPrimaries();
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      const size_t offset = trace_offsets_[index];
+      const auto& trace = kRecordedSteal[offset % kRecordedSteal.size()];
+      const size_t column = offset / kRecordedSteal.size() + elapsed_time_ / kStealInterval;
+      const int percent = trace[column % trace.size()] * (75 + generator_() % 51) / 100;
+      hosts[index].stolen_percent = percent;
+      SetForeignLoad(index, std::min(percent + kTunnelPercent + extra_foreign_percents[index], 95),
+                     std::min(2 * primary_counts[index] + extra_foreign_percents[index], 100));
+    }
+    for (GroupId id = 0; id < GetGroupCount(); ++id) {
+      Group& group = groups[id];
+      const auto get_delay = [&](uint16_t offset) -> Duration {
+        const size_t index = GetHost(id, (group.primary_index + offset) % kMemberCount);
+        return 1ms + hosts[index].stolen_percent * (offset == 0 ? 200us : 60us) +
+               (offset == 0 ? primary_counts[index] * 200us : 0us) + extra_round_trip_times[index];
+      };
+      const Duration baseline = get_delay(1) + get_delay(2);
+      const Duration round_trip_time =
+          (get_delay(0) + baseline / 2) * (50 + generator_() % 101) / 100;
+      group.report.round_trip_us = round_trip_time / 1us;
+      Term& term = terms_[id];
+      (term.slow_windows <<= 1)[0] =
+          round_trip_time >= std::max<Duration>(2 * baseline + 5ms, 10ms);
+      group.degradation.reset();
+      if (term.slow_windows.count() >= 4 && elapsed_time_ >= term.min_end_time)
+        group.degradation = HandoverCause::kSlowNetwork;
+      const size_t preferred_index = GetHost(id, 0);
+      if (hosts[preferred_index].stolen_percent >= 33 ||
+          extra_round_trip_times[preferred_index] > 0ms)
+        term.return_time = elapsed_time_ + 5min;
+      group.proposes_return = elapsed_time_ >= term.return_time;
+    }
+  }
+
+  std::mt19937 generator_;
+  std::vector<size_t> trace_offsets_;
+  std::array<Term, 64> terms_;
+  Duration elapsed_time_{};
+};
+
+// Counts the moves after which the primary is back on its source host within 5 minutes.
+int CountUndoneMoves(const std::vector<ModelCluster::Move>& moves) {
+  return std::ranges::count_if(moves, [&](const ModelCluster::Move& move) {
+    return std::ranges::any_of(moves, [&](const ModelCluster::Move& other) {
+      return other.group == move.group && other.target_host == move.source_host &&
+             other.time > move.time && other.time <= move.time + 5min;
+    });
+  });
+}
+
+TEST(PrimaryBalancerTest, RecordedStealMovesFewPrimariesAndUndoesNoMove) {
+  for (uint32_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    StolenCluster cluster(seed);
+    const auto moves = cluster.RunWithSteal(30min);
+    EXPECT_LE(moves.size(), 10);
+    EXPECT_EQ(CountUndoneMoves(moves), 0);
+    EXPECT_LE(cluster.max_primary_count, 8);
+  }
+}
+
+TEST(PrimaryBalancerTest, StealHidesNoStarvedHostAndNoSlowNetwork) {
+  for (uint32_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    StolenCluster cluster(seed);
+    cluster.RunWithSteal(2min);
+    cluster.extra_foreign_percents[0] = 80;
+    cluster.extra_round_trip_times[6] = 100ms;
+    cluster.RunWithSteal(10s);
+    EXPECT_EQ(cluster.CountPrimaries()[6], 0);
+    cluster.RunWithSteal(20s);
+    EXPECT_EQ(cluster.CountPrimaries()[0], 0);
+    EXPECT_LE(cluster.max_primary_count, 8);
   }
 }
 
