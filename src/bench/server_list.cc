@@ -12,12 +12,12 @@ Duration GetScanTimeout(const Options& options) {
 }
 
 ServerList::ServerList(SystemEventLoop& loop, std::span<const pgclient::ConnectionUrl> urls)
-    : loop_(loop) {
+    : loop_(loop), chooser_(urls.size()) {
   for (const auto& url : urls) connectors_.emplace_back(loop, url);
 }
 
 size_t ServerList::ChooseOtherServer(size_t index) {
-  return index + 1 + loop_.GenerateRandom() % std::max<size_t>(connectors_.size() - 1, 1);
+  return chooser_.ChooseOtherServer(Clock::now(), index, loop_.GenerateRandom());
 }
 
 Task<> ServerList::BackOff(uint32_t failure_count) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "bench/options.h"
+#include "bench/server_chooser.h"
 #include "pgclient/connector.h"
 
 namespace snapshard::bench {
@@ -22,7 +23,7 @@ class ServerList {
     return connectors_[index % connectors_.size()].Connect(timeout);
   }
 
-  // Returns the index of a random other server, so that the clients of a failed one spread evenly.
+  // Returns the index of a random other server, if possible of one that has not failed recently.
   size_t ChooseOtherServer(size_t index);
   // Waits before retry `failure_count` + 1: not at all at first, and at most 200 ms.
   Task<> BackOff(uint32_t failure_count);
@@ -30,6 +31,7 @@ class ServerList {
  private:
   SystemEventLoop& loop_;
   std::deque<pgclient::Connector> connectors_;
+  ServerChooser chooser_;
 };
 
 // Fails if the servers that answer belong to different clusters.
