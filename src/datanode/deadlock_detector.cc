@@ -43,6 +43,7 @@ DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request,
           detector.cycle_expiry_times_[request.lock->hash % detector.cycle_expiry_times_.size()]),
       entry_(detector.watches_.emplace(request.owner->age, this)),
       start_time_(detector.loop_.GetTime()),
+      backoff_start_time_(start_time_),
       first_probe_id_(detector.last_probe_id_ + 1),
       timer_(detector.loop_.CreateTimer([this] { StartProbes(); })) {
   const bool is_large = request.owner->acquisitions.GetSize() > kMaxLockCountForDelay;
@@ -81,11 +82,15 @@ Probe::Wait DeadlockDetector::Watch::DescribeWait(const LockOwner& blocker) cons
   return {request_.owner->age, detector_.group_, blocker.age};
 }
 
+void DeadlockDetector::Watch::ScheduleProbes() {
+  const Duration elapsed_time = detector_.loop_.GetTime() - backoff_start_time_;
+  const Duration min_interval = HasRecentCycle() ? kMinProbeIntervalAfterCycle : kMinProbeInterval;
+  timer_->Start(std::clamp(elapsed_time / 4, min_interval, kMaxProbeInterval));
+}
+
 void DeadlockDetector::Watch::StartProbes() {
   if (!ConfirmWait()) return;
-  const Duration wait_time = detector_.loop_.GetTime() - start_time_;
-  const Duration min_interval = HasRecentCycle() ? kMinProbeIntervalAfterCycle : kMinProbeInterval;
-  timer_->Start(std::clamp(wait_time / 4, min_interval, kMaxProbeInterval));
+  ScheduleProbes();
   for (const LockOwner* claim : LockTable::ListRevocableClaims(request_)) {
     detector_.send_probe_(
         claim->link_id,
@@ -117,6 +122,8 @@ void DeadlockDetector::Watch::HandleProbe(Probe probe) {
       return;
     probe.has_found_cycle = true;
     RecordCycle();
+    backoff_start_time_ = detector_.loop_.GetTime();
+    ScheduleProbes();
     probe.probe_id = ++detector_.last_probe_id_;
   } else if (probe.has_found_cycle && has_wait(probe.victim)) {
     deadlock_counter.Increment();

@@ -21,7 +21,9 @@ namespace snapshard::datanode {
 // queue in order of age sends nothing. The request of the youngest member fails.
 //
 // A cycle stops the queues of its rows, and their next waiters often form the next one. So a wait
-// for a row that has recently been in a cycle sends its probes without the initial delay.
+// for a row that has recently been in a cycle sends its probes without the initial delay. A wait
+// for a shared lock can be in one cycle with each holder, and a probe ends only one of them. So the
+// interval between its probes, which grows with time, starts again after each cycle.
 //
 // A probe follows the earliest holder of a shared lock, and all of them once the wait has lasted.
 //
@@ -48,6 +50,7 @@ class DeadlockDetector {
     data_protocol::Probe::Wait DescribeWait(const LockOwner& blocker) const;
     bool HasRecentCycle() const;
     void RecordCycle();
+    void ScheduleProbes();
     void StartProbes();
     void HandleProbe(data_protocol::Probe probe);
     void ForwardProbe(data_protocol::Probe probe, const LockOwner& blocker) const;
@@ -58,6 +61,7 @@ class DeadlockDetector {
     TimePoint& cycle_expiry_time_;
     const std::multimap<TransactionId, Watch*>::iterator entry_;
     const TimePoint start_time_;
+    TimePoint backoff_start_time_;  // The start, or when its probe last found a cycle.
     const uint64_t first_probe_id_;
     std::unique_ptr<Timer> timer_;
   };

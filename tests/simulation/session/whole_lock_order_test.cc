@@ -251,6 +251,32 @@ TEST_F(WholeLockOrderTest, BurstInOppositeOrdersEndsWithinTenSeconds) {
   });
 }
 
+// One wait is in a cycle with each holder of a shared lock, and a probe ends only one cycle.
+TEST_F(WholeLockOrderTest, CyclesThroughOneWaitEndWithoutBackoff) {
+  constexpr size_t kHolderCount = 200;
+  ForEachSeed(2, [&](uint64_t seed) {
+    SCOPED_TRACE(seed);
+    SqlCluster cluster(
+        {.simulation = {.seed = seed, .group_count = 4, .packet_delay = {50us, 200us}}});
+    const std::unique_ptr<SqlClient> oldest = cluster.LogIn();
+    RunSuccessfully(*oldest,
+                    "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint);"
+                    "INSERT INTO accounts VALUES (0, 0), (1, 0)");
+    RunSuccessfully(*oldest, "BEGIN; " + FormatAddition(0, 1));
+    std::vector<std::unique_ptr<SqlClient>> holders;
+    while (holders.size() < kHolderCount) {
+      holders.push_back(cluster.LogIn());
+      RunSuccessfully(*holders.back(), "BEGIN; SELECT FROM accounts WHERE id = 1 FOR SHARE");
+      holders.back()->SendQuery(FormatAddition(0, 1));
+    }
+    cluster.simulation.RunFor(1s);
+    const Duration start_time = cluster.simulation.GetTime();
+    RunSuccessfully(*oldest, FormatAddition(1, -1));
+    EXPECT_LT(cluster.simulation.GetTime() - start_time, 2s);
+    for (const auto& holder : holders) EXPECT_EQ(holder->AwaitReplies(), "error 40P01;Z;");
+  });
+}
+
 TEST_F(WholeLockOrderTest, DisconnectsAbortNoOtherTransaction) {
   ForEachSeed(2, [&](uint64_t seed) {
     SCOPED_TRACE(seed);
