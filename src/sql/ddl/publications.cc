@@ -133,8 +133,7 @@ bool HasEndedRoute(const Catalog& old_catalog, const Catalog& catalog,
 }
 
 // Whether a publication would send the earlier writes to `old_table`, which it did
-// not have, because they were logged for another one. A committed table keeps its writes when it is
-// attached.
+// not have, because they were logged for another one.
 bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
                      const TableDefinition& old_table) {
   const auto* table = catalog.Find<TableDefinition>(old_table.id);
@@ -142,7 +141,7 @@ bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
   const LoggedWriteState state = old_catalog.GetLoggedWriteState(table->id);
   const bool is_logged = old_table.published_actions != 0 || state.is_logged;
   if (old_catalog.IsCommitted(table->id)
-          ? !is_logged || table->parent_id != old_table.parent_id
+          ? !is_logged
           : !(is_logged || state.is_split) || GetActiveClusterVersion() < 6)
     return false;
   return std::ranges::any_of(catalog.ListPublications(), [&](const auto* publication) {
@@ -154,14 +153,14 @@ bool HasStartedRoute(const Catalog& old_catalog, const Catalog& catalog,
 }
 
 // Marks each table whose keys a consumer can have under the same name as those of a table in
-// `ended_ids`: the partitions of its parent, and the tables that DDL has changed while they were
-// published, if `includes_logged_tables`. Returns those that were not marked yet.
+// `ended_ids`: the partitions of it or its parent, and the tables that DDL has changed while they
+// were published, if `includes_logged_tables`. Returns those that were not marked yet.
 std::vector<ObjectId> SplitTables(const Catalog& old_catalog, const std::set<ObjectId>& ended_ids,
                                   bool includes_logged_tables, Catalog& catalog) {
   std::set<ObjectId> parent_ids;
   for (const ObjectId id : ended_ids) {
     const ObjectId parent_id = old_catalog.Find<TableDefinition>(id)->parent_id;
-    if (parent_id != 0) parent_ids.insert(parent_id);
+    parent_ids.insert(parent_id != 0 ? parent_id : id);
   }
   std::vector<ObjectId> split_ids;
   for (const TableDefinition* table : old_catalog.List<TableDefinition>()) {
@@ -354,6 +353,7 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
   IntermediateCatalog intermediate;
   IntermediateCatalog join_marker;  // See IsJoinMarker() in stream_routes.cc.
   std::set<ObjectId> ended_ids;
+  ObjectId new_parent_id = 0;  // Of a committed table that the statement has attached.
   bool is_truncation = false;
   for (const ObjectId id : ListReroutedTables(old_catalog, *catalog_)) {
     const auto* old_table = old_catalog.Find<TableDefinition>(id);
@@ -364,6 +364,8 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
     if (is_written && HasStartedRoute(old_catalog, *catalog_, *old_table)) {
       if (old_catalog.IsCommitted(id)) {
         ended_ids.insert(id);
+        const ObjectId parent_id = catalog_->Find<TableDefinition>(id)->parent_id;
+        if (parent_id != 0 && old_table->parent_id == 0) new_parent_id = parent_id;
       } else {
         join_marker.tables.push_back({id});
       }
@@ -375,6 +377,10 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
     } else if (ended_ids.contains(id)) {
       intermediate.tables.push_back({id});
     }
+  }
+  if (new_parent_id != 0) {
+    ended_ids.insert(new_parent_id);
+    intermediate.tables.push_back({new_parent_id});
   }
   const bool includes_logged_tables = !ended_ids.empty();
   for (const auto& entry : join_marker.tables) ended_ids.insert(entry.id);

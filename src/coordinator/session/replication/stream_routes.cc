@@ -138,7 +138,9 @@ class RouteTracker {
       const auto* table = catalog.Find<TableDefinition>(table_id);
       if (old_table == nullptr || table == nullptr) return;
       if (old_table->parent_id != table->parent_id) {
-        if (old_table->parent_id == 0) result_.rounds.deferred_table_ids.insert(table_id);
+        const uint32_t split_index = result_.rounds.first_split_indexes.at(table_id);
+        if (old_table->parent_id == 0 && !attachments_.contains({table->parent_id, split_index}))
+          result_.rounds.deferred_table_ids.insert(table_id);
         return;
       }
       const auto target = FindStreamRoute(filter_, catalog, *table).target;
@@ -167,6 +169,8 @@ class RouteTracker {
                             const IntermediateCatalog::Table& entry) {
     const auto* table = catalog->Find<TableDefinition>(entry.id);
     if (table == nullptr) return;
+    if (table->IsPartitioned() && entry.new_storage_id == 0)
+      attachments_.emplace(entry.id, catalog_index);
     const StreamRoute route = FindStreamRoute(filter_, *catalog, *table);
     if (route.target == nullptr) {
       if (entry.new_storage_id != 0) return;
@@ -262,6 +266,9 @@ class RouteTracker {
   std::map<ObjectId, uint32_t> first_unrouted_indexes_;
   std::map<ObjectId, CatalogPointer> first_split_catalogs_;  // By table.
   std::multimap<TableName, ObjectId> truncated_ids_;         // By the name that is sent.
+  // The parent and the index of each split that attaches a committed table. It applies to all
+  // partitions, so their earlier deletions are in the same part.
+  std::set<std::pair<ObjectId, size_t>> attachments_;
   CommitRoutes result_;
 };
 
