@@ -139,6 +139,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Turns and log batches on a time grid](pacing-grid.md)
 - [A slow host, and backpressure for each group](slow-hosts.md)
 - [Placement that settles under changing CPU steal](settled-placement.md)
+- [Placement and scale on separate machines](separate-machines-0.6.md)
 - [Failures that leave a node half working](partial-failures.md)
 - [Defaults that only a note covered](unsafe-defaults.md)
 

@@ -2,9 +2,9 @@
 """Runs the wallet workload on a cluster of many hosts; see docs/benchmarking.md.
 
 Every host has a copy of the cluster directory, and runs the same command with its own --host.
-Each coordinator's host runs that coordinator's clients. The control host, which has no node, loads
-the accounts and merges the results. Each host serves its log directory over HTTP, read-only and
-without authentication, so use a private network."""
+Each coordinator's clients run on its host, or on one of --client-hosts. The control host, which has
+no node, loads the accounts and merges the results. Each host serves its log directory over HTTP,
+read-only and without authentication, so use a private network."""
 
 import argparse
 import functools
@@ -48,7 +48,9 @@ class Host:
             self.nodes_by_host[node["host"]].append({**node, "name": name, "role": role})
             if role == "coordinator":
                 coordinator_hosts[int(suffix)] = node["host"]
-        self.client_hosts = [host for _, host in sorted(coordinator_hosts.items())]
+        self.client_hosts: list[str] = options.client_hosts or [
+            host for _, host in sorted(coordinator_hosts.items())
+        ]
 
     def run_snapshard(self, *arguments: object, **options: object) -> str:
         """Exit status 1 of `bench` is a failed check, which its output describes."""
@@ -97,8 +99,8 @@ class Host:
         options = self.options
         if nodes := self.nodes_by_host.get(options.host):
             self.run_snapshard("cluster", "up", "--create", dir=options.dir, host=options.host)
-            arguments = (nodes, self.log_directory / f"{options.host}.samples")
-            threading.Thread(target=record_samples, args=arguments, daemon=True).start()
+        arguments = (nodes or [], self.log_directory / f"{options.host}.samples")
+        threading.Thread(target=record_samples, args=arguments, daemon=True).start()
         handler = functools.partial(
             http.server.SimpleHTTPRequestHandler, directory=str(self.log_directory)
         )
@@ -120,7 +122,7 @@ class Host:
         )
 
     def run_steps(self) -> None:
-        """On the control host and all coordinators' hosts: runs each of --steps."""
+        """On the control host and all clients' hosts: runs each of --steps."""
         for step in self.options.steps:
             if self.options.host == self.options.control_host:
                 self.measure_step(step)
@@ -131,7 +133,7 @@ class Host:
         options = self.options
         index = self.client_hosts.index(options.host)
         rate = int(step.rpartition("-")[2]) / len(self.client_hosts)
-        url = self.list_urls()[index]
+        urls = self.list_urls()
         self.publish_file(f"{step}.{options.host}.ready", b"")
         start_time = self.download_file(options.control_host, f"{step}.start", 2 * SKEW_TIMEOUT_S)
         if start_time is None:
@@ -142,10 +144,11 @@ class Host:
             summary = self.run_snapshard(
                 *("bench", "wallet", "--quiet", "--json", *options.bench_options.split()),
                 *([f"--rate={rate}"] if rate else []),
-                url=url,
+                *([f"--prefer-url={index}"] if options.fail_over else []),
+                url=" ".join(urls) if options.fail_over else urls[index],
                 accounts=options.accounts,
                 connections=options.connections,
-                threads=1,
+                threads=options.threads,
                 warmup=WARMUP_S,
                 duration=options.duration,
                 start_at=start_time.decode(),
@@ -165,7 +168,7 @@ class Host:
         step_directory = self.options.output_dir / step
         step_directory.mkdir(parents=True)
         download_client_files("ready")
-        start_time = round(time.time()) + LOGIN_TIME_S
+        start_time = round(time.time()) + self.options.login_time
         end_time = start_time + WARMUP_S + self.options.duration
         self.publish_file(f"{step}.start", str(start_time).encode())
         time.sleep(end_time - time.time())
@@ -174,10 +177,20 @@ class Host:
                 (step_directory / name).write_bytes(content)
         result_files = list(step_directory.iterdir())
         result = json.loads(self.run_snapshard("bench", "merge", "--json", *result_files))
-        hosts = []
-        for name, content in self.download_samples().items():
-            role = self.nodes_by_host[name.removesuffix(".samples")][0]["role"]
-            hosts.append((role, [json.loads(line) for line in content.split(b"\n")[:-1]]))
+        samples_by_host = {
+            name.removesuffix(".samples"): [
+                sample
+                for sample in map(json.loads, content.splitlines())
+                if start_time <= sample["time"] <= end_time
+            ]
+            for name, content in self.download_samples().items()
+        }
+        with gzip.open(step_directory / "samples.json.gz", "wt", compresslevel=3) as output:
+            json.dump(samples_by_host, output)
+        hosts = [
+            (nodes[0]["role"] if (nodes := self.nodes_by_host.get(host)) else "client", samples)
+            for host, samples in samples_by_host.items()
+        ]
         result["hosts"] = summarize_hosts(hosts, start_time + WARMUP_S, end_time)
         result["clients"] = {
             name: json.loads(summary)["types"]["transfer"]
@@ -189,7 +202,8 @@ class Host:
         print(format_result(result), flush=True)
 
     def download_samples(self) -> dict[str, bytes]:
-        return self.download_files({f"{host}.samples": host for host in self.nodes_by_host})
+        hosts = [*self.nodes_by_host, *self.client_hosts]
+        return self.download_files({f"{host}.samples": host for host in hosts})
 
     def verify_steps(self) -> None:
         """On the control host: checks the stored data against all steps, in one pass."""
@@ -203,7 +217,7 @@ class Host:
             print(format_result(json.loads(line)))
 
     def collect_logs(self) -> None:
-        """On the control host: saves all samples, and the end of each node's log."""
+        """On the control host: saves the recent samples, and the end of each node's log."""
         logs = self.download_files(
             {
                 f"{node['name']}.log": host
@@ -251,6 +265,10 @@ def main() -> None:
     parser.add_argument("--output-dir", type=Path, default=Path("results"))
     parser.add_argument("--accounts", type=int, default=4_000_000)
     parser.add_argument("--connections", type=int, default=800, help="of each coordinator")
+    parser.add_argument("--client-hosts", nargs="+", help="one for each coordinator, in order")
+    parser.add_argument("--threads", type=int, default=1, help="of each coordinator's clients")
+    parser.add_argument("--fail-over", action="store_true", help="to other coordinators")
+    parser.add_argument("--login-time", type=int, default=LOGIN_TIME_S, help="seconds per step")
     parser.add_argument("--duration", type=int, default=15, help="measured seconds of each step")
     parser.add_argument("--bench-options", default="--pipeline", help="for `bench wallet`")
     parser.add_argument(
