@@ -1,6 +1,6 @@
 # Removing an absent member from the voters, and swapping in a new one
 
-**Not built.** This is the design that [a model](../tests/models/membership.py) supports, for the work on second failures and automatic replacement.
+The first sections are the design that [a model](../tests/models/membership.py) supports. [What was built](#what-was-built) is a special case of it.
 
 ## The problem
 
@@ -58,3 +58,29 @@ The tests check which members can commit without the others.
 - Damaged logs (invariants 5 and 14), today's shortcut for a recovering voter in invariant 4, and generations, which distinct member IDs would replace.
 - The managers' witness: a snapshot read must be confirmed by a voter of each set, never by a non-voter.
 - How a member with an old or empty disk learns the addresses of voters that it does not know. The reports must carry them.
+
+## What was built
+
+A group keeps its three member indexes. A replacement is a new generation of one index, which is a non-voter while it is seeded. So there are only three states for an absent member C: three voters, joint, and two voters.
+
+| Where the voters are stored | Verdict |
+|---|---|
+| In the payload of special entries | Rejected: the archive, the feed and both state machines read payloads, and checkpoints, truncation and a log with damage at its start would each need a copy |
+| In the term's low bits | Rejected: each change would be a failover, which aborts transactions |
+| In `log/state`, as in MongoDB's logless reconfiguration | Rejected: the file and the log can be of different ages, which the model does not cover |
+| **On each entry and position, beside the term** | Chosen. Every frame, checkpoint and Hello already has a position. The encoding omits the mark while there are three voters, and otherwise costs 6 bytes an entry |
+
+An explicit second entry ends the joint state, in place of "the member knows the change to be committed". So nothing depends on a stored commit index.
+
+The first model hid two faults, because an election was one step and it checked no liveness. Both were found on paper:
+
+- **A forgotten vote.** A votes for C in the joint state, restarts on an old disk, and does not await C. C keeps that vote, and is elected in a term that A and B have passed over. So C must not campaign.
+- **Then a deadlock.** If C cannot campaign, its log must never be the most current one. So it gets an entry that excludes it only once that is committed. That also made rule 1 free: the commit rule is unchanged.
+
+The random walk over the real code, which now ends with a check of progress, found a third in 7% of its seeds. A new primary with an old commit index withheld entries from a member that had long rejoined, and needed that member to commit.
+It now derives a commit index from the last change in its log. The cluster simulation found that a repeated request for a handover kept a non-voter from returning.
+
+Generations need two more rules, which neither model covers. A returning member must know the primary's generations, and the managers' epoch names the non-voter. One case cannot be closed by the group itself:
+B loses its disk, and reaches only a replaced A that still runs with two voters in its log. B cannot distinguish that from an ordinary restart beside an absent C, so only its configuration can tell it.
+
+The delay is 30 s. A removal costs nothing if C's process has died, because a restarted C awaits both peers anyway. It costs availability only if C was cut off or paused, and returns while A is down.

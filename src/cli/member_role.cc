@@ -227,6 +227,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   options.scrub = {std::chrono::seconds(config.scrub_interval_s),
                    uint64_t{config.scrub_mb_per_s} << 20};
   options.max_seeding_bytes_per_second = uint64_t{config.seeding_mb_per_s} << 20;
+  options.voter_removal_delay = std::chrono::seconds(config.voter_removal_delay_s);
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;

@@ -23,8 +23,9 @@ std::string FormatMembers(NodeId member, MemberSet members) {
 
 std::string DescribeWait(NodeId member, const GroupView& view) {
   if (view.awaited_peers.any()) {
-    return fmt::format("waits for {}: after a start, a member needs an answer from both peers",
-                       FormatMembers(member, view.awaited_peers));
+    return fmt::format(
+        "waits for {}: after a start, a member needs an answer from each other voter",
+        FormatMembers(member, view.awaited_peers));
   }
   const MemberSet unreachable_peers = ~MemberSet(view.connected_peers).set(member.index);
   if (unreachable_peers.none()) return "waits for an election: it reaches both peers";

@@ -68,6 +68,7 @@ struct Config {
   uint32_t query_memory_mb = 0;          // 0 selects it from the machine.
   uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
   uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.
+  uint32_t voter_removal_delay_s = 30;
   uint32_t slow_statement_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 

@@ -295,6 +295,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   ReadClusterId(reader, config);
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   reader.Read("initial_group_count", config.initial_group_count, 0, kMaxGroupCount);
+  reader.Read("voter_removal_delay_s", config.voter_removal_delay_s, 1, 86'400);
   reader.Read("seeding_mb_per_s", config.seeding_mb_per_s, 1, 1 << 16);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
   if (const Status status = CheckName(config.database_name); !status.IsOk()) {
@@ -341,6 +342,8 @@ std::string FormatConfig(const Config& config) {
                                      text += fmt::format("{} = {}\n", key, value);
                                    }});
   // Release 0.5.0 refuses this key, and can read the file during an upgrade.
+  if (config.voter_removal_delay_s != Config().voter_removal_delay_s)
+    text += fmt::format("voter_removal_delay_s = {}\n", config.voter_removal_delay_s);
   if (config.seeding_mb_per_s != Config().seeding_mb_per_s)
     text += fmt::format("seeding_mb_per_s = {}\n", config.seeding_mb_per_s);
   text += FormatZones(config.host_zones);

@@ -16,10 +16,11 @@ constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
 constexpr std::array<std::string_view, 5> kStateNames = {"down", "recovering", "standby", "primary",
                                                          "up"};
 
-constexpr std::array<std::pair<std::string_view, MemberSet GroupView::*>, 3> kGroupViewFields = {{
+constexpr std::array<std::pair<std::string_view, MemberSet GroupView::*>, 4> kGroupViewFields = {{
     {"connected_peers", &GroupView::connected_peers},
     {"current_standbys", &GroupView::current_standbys},
     {"awaited_peers", &GroupView::awaited_peers},
+    {"non_voters", &GroupView::non_voters},
 }};
 
 // Each set is an array of member indexes.

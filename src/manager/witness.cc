@@ -8,7 +8,8 @@ void Witness::AcceptLink(std::unique_ptr<Link> link) {
 }
 
 void Witness::Connection::HandleMessage(std::string_view /*message*/) {
-  // A recovering member may have forgotten a vote, and the primary cannot confirm itself.
+  // A recovering member may have forgotten a vote or be no voter, and the primary cannot confirm
+  // itself.
   if (witness.log_.GetState() != MemberState::kStandby) return HandleClose({});
   link->Send(witness.log_.GetEpoch());
 }

@@ -135,7 +135,8 @@ void LogReplay::ReplayFrame(const Segment& segment, uint64_t offset, const Frame
   }
   log.TruncateAfter(write.previous.index);
   CHECK(log.GetLast() == write.previous);
-  for (const EntryView& entry : write.entries) log.Append(entry.term, std::string(entry.payload));
+  for (const EntryView& entry : write.entries)
+    log.Append(entry.term, std::string(entry.payload), entry.removal);
   commit_index = std::max(commit_index, write.commit_index);
   if (write.commit_index >= log.GetBase().index && write.commit_index == commit_index)
     committed_position = log.GetPosition(commit_index);

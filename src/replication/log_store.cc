@@ -19,9 +19,10 @@ std::string EncodeSegment(const Segment& segment, const SegmentOutline& outline,
   LogPosition previous = entries.empty() ? outline.last : entries.front().previous;
   for (uint64_t frame_index = 0; frame_index < outline.frame_count; ++frame_index) {
     LogWrite write{.is_reset = is_reset && frame_index == 0, .previous = previous};
-    for (; entry_count < entries.size() * (frame_index + 1) / outline.frame_count; ++entry_count)
-      write.entries.push_back(
-          {entries[entry_count].entry.term, entries[entry_count].entry.payload});
+    for (; entry_count < entries.size() * (frame_index + 1) / outline.frame_count; ++entry_count) {
+      const SalvagedEntry& salvaged = entries[entry_count];
+      write.entries.push_back({salvaged.entry.term, salvaged.entry.payload, salvaged.removal});
+    }
     previous = write.GetLastPosition();
     write.commit_index = previous.index;
     const uint64_t frame_number = outline.first_frame_number + frame_index;
@@ -71,8 +72,8 @@ std::vector<SalvagedEntry> SalvageEntries(const Extent& extent, std::string_view
     for (const EntryView& entry : frame->write.entries) {
       const LogIndex index = previous.index + 1;
       if (index >= first_index && index <= last_index)
-        entries.push_back({previous, {entry.term, std::string(entry.payload)}});
-      previous = {entry.term, index};
+        entries.push_back({previous, {entry.term, std::string(entry.payload)}, entry.removal});
+      previous = entry.GetPosition(index);
     }
   }
   return entries;

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -21,20 +22,44 @@ using Generations = std::array<uint32_t, kMemberCount>;
 // A random number that identifies one start of a member. 0 means unknown.
 using Incarnation = uint64_t;
 
+// Marks each entry that was logged while a member was no voter. Only the two other members can
+// commit such an entry.
+struct VoterRemoval {
+  MemberIndex member_index = 0;
+  // The member is leaving or joining the voters, so elections and restarts still depend on it.
+  bool is_joint = false;
+
+  bool operator==(const VoterRemoval&) const = default;
+  SNAPSHARD_FIELDS(member_index, is_joint)
+};
+
+inline bool IsRemoved(const std::optional<VoterRemoval>& removal, MemberIndex member_index) {
+  return removal && removal->member_index == member_index;
+}
+
 // Of two logs, the one whose last position compares greater is the more current.
 struct LogPosition {
   Term term = 0;
   LogIndex index = 0;
+  // Of the entry, which `term` and `index` identify. Frames and checkpoints thus carry the voters.
+  std::optional<VoterRemoval> removal;
 
-  auto operator<=>(const LogPosition&) const = default;
+  bool operator==(const LogPosition& other) const { return std::is_eq(*this <=> other); }
+  std::strong_ordering operator<=>(const LogPosition& other) const {
+    return std::tie(term, index) <=> std::tie(other.term, other.index);
+  }
   SNAPSHARD_FIELDS(term, index)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(removal))
 };
 
 struct EntryView {
   Term term = 0;
   std::string_view payload;
+  std::optional<VoterRemoval> removal;
 
+  LogPosition GetPosition(LogIndex index) const { return {term, index, removal}; }
   SNAPSHARD_FIELDS(term, payload)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(removal))
 };
 
 // Announces the sender's incarnation. One that names the receiver's incarnation was sent after the
@@ -187,8 +212,10 @@ struct SalvageRequest {
 struct SalvagedEntry {
   LogPosition previous;
   LogEntry entry;
+  std::optional<VoterRemoval> removal;  // Of `entry`.
 
   SNAPSHARD_FIELDS(previous, entry)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(removal))
 };
 
 // The sender's intact entries from the request's `first_index` to `last_index`, which may be below

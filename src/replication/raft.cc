@@ -15,6 +15,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       max_batch_size_(options.max_batch_size),
       prefers_last_member_(options.placement.prefers_last_member),
       second_standby_wait_(options.second_standby_wait),
+      voter_removal_delay_(options.voter_removal_delay),
       get_cpu_time_(options.placement.get_cpu_time),
       placement_(member_index, options.placement),
       batch_pacer_(options.max_batch_interval, options.get_batch_delay),
@@ -51,10 +52,9 @@ void Raft::ProduceBatch() {
   if (CanStartFlush()) StartFlush();
   SendStandbyProbe();
   if (now_ < election_deadline_) return;
-  if (HasLearnedTerms()) return StartCampaign(Role::kPreCandidate);
-  for (const Peer& peer : peers_) {
-    if (!peer.has_reported_term) SendHello(peer, /*needs_reply=*/true);
-  }
+  if (has_learned_terms_) return StartCampaign(Role::kPreCandidate);
+  // A peer that has reported already may know meanwhile that the other one is no voter.
+  for (const Peer& peer : peers_) SendHello(peer, /*needs_reply=*/true);
   ScheduleElection(kElectionTimeout);
 }
 
@@ -65,7 +65,7 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
   }
   if (message.receiver_incarnation != incarnation_) return;
   if (message.sender_incarnation != peer.incarnation) return;
-  if (!HasLearnedTerms()) return;
+  if (!has_learned_terms_) return;
   // Also from a deposed primary, whose silence was then only a stall.
   if (std::holds_alternative<AppendRequest>(message.body)) peer.append_timeout.RecordMessage(now_);
   if (message.term < state_.term) return SendHello(peer, /*needs_reply=*/false);
@@ -185,11 +185,12 @@ void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
   AdoptTerm(message.term);
 
   const bool is_addressed_to_this_incarnation = message.receiver_incarnation == incarnation_;
-  if (is_addressed_to_this_incarnation) peer.last_hello = hello;
-  if (is_addressed_to_this_incarnation && !std::exchange(peer.has_reported_term, true) &&
-      HasLearnedTerms()) {
-    return HandleTermsLearned();
+  if (is_addressed_to_this_incarnation) {
+    peer.last_hello = hello;
+    peer.has_reported_term = true;
   }
+  if (!has_learned_terms_ && !IsReportAwaited(peers_[0]) && !IsReportAwaited(peers_[1]))
+    return HandleTermsLearned();
   if (hello.needs_reply || !is_addressed_to_this_incarnation) {
     SendHello(peer, /*needs_reply=*/!peer.has_reported_term);
   }
@@ -203,7 +204,7 @@ void Raft::RecordGenerations(const Generations& generations) {
     host_.SaveState(state_);
     SetIncarnation(peer, 0);
     // The term that a replaced member reported does not count.
-    if (!HasLearnedTerms()) peer.has_reported_term = false;
+    if (!has_learned_terms_) peer.has_reported_term = false;
   }
 }
 
@@ -216,9 +217,8 @@ void Raft::SetIncarnation(Peer& peer, Incarnation incarnation) {
   AdvanceCommitIndex();
 }
 
-bool Raft::HasLearnedTerms() const { return std::ranges::all_of(peers_, &Peer::has_reported_term); }
-
 void Raft::HandleTermsLearned() {
+  has_learned_terms_ = true;
   // An earlier incarnation may have voted in this term, on a disk that is now lost.
   voted_for_ = member_index_;
   // A primary answers with a heartbeat, which starts the catch-up.

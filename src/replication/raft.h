@@ -55,7 +55,7 @@ struct LogWrite {
 
   LogIndex GetLastIndex() const { return previous.index + entries.size(); }
   LogPosition GetLastPosition() const {
-    return {entries.empty() ? previous.term : entries.back().term, GetLastIndex()};
+    return entries.empty() ? previous : entries.back().GetPosition(GetLastIndex());
   }
   SNAPSHARD_FIELDS(is_reset, previous, commit_index, entries)
 };
@@ -89,6 +89,8 @@ class RaftHost {
   // No member has all entries that may be committed, so this one must stop.
   virtual void HandleDataLoss(const Status& reason) = 0;
   virtual void ReportHandover(std::string_view reason) = 0;
+  // This primary has proposed the last step of a change of the voters.
+  virtual void ReportVoterChange(MemberIndex /*member_index*/, bool /*is_voter*/) {}
   virtual bool PollHandoverDrain() { return true; }  // As in ReplicatedStateMachine.
   virtual uint64_t GenerateRandom() = 0;
 
@@ -168,7 +170,10 @@ class Raft {
   const RaftLog& GetLog() const { return log_; }
   // The entries up to this index are committed, and durable on this member.
   LogIndex GetApplicableIndex() const { return std::min(commit_index_, flushed_index_); }
+  // All three members have flushed the log up to this index.
   LogIndex GetReplicatedIndex() const { return replicated_index_; }
+  // Returns the member that the last entry of this log excludes from the voters.
+  std::optional<MemberIndex> FindNonVoter() const;
   // As in ReplicatedLog, except that it decreases when a standby rejoins.
   LogIndex GetSynchronousIndex() const;
   // Without a second_standby_wait, counts the standbys that are current.
@@ -210,6 +215,7 @@ class Raft {
     ErasureProgress erasure;
     Duration heartbeat_deadline{};
     Duration reply_time{};
+    Duration answer_time{};  // Of its last reply or rejection, or else of this Progress's creation.
     LagLimit lag_limit;
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
     std::optional<Duration> round_trip_time;
@@ -244,7 +250,6 @@ class Raft {
   void HandleHello(Peer& peer, const Message& message, const Hello& hello);
   void RecordGenerations(const Generations& generations);
   void SetIncarnation(Peer& peer, Incarnation incarnation);
-  bool HasLearnedTerms() const;
   void HandleTermsLearned();
   void EndRecovery();
   void BecomeStandby();
@@ -269,6 +274,8 @@ class Raft {
   void ProducePrimaryBatch();
   void ResignAsPrimary();
   std::optional<Duration> GetNextBatchTime() const;
+  LogIndex AppendEntry(std::string payload, std::optional<VoterRemoval> removal);
+  void RecordAnswer(Peer& peer);
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
   void SendEntries(Peer& peer);
@@ -280,6 +287,16 @@ class Raft {
   Duration GetFlushLag() const;
   bool IsStandbyAvailable(const Peer& peer) const;
   void AttemptTransfer();
+
+  // raft_voters.cc
+  bool IsVoter(MemberIndex member_index) const {
+    return !IsRemoved(log_.GetLast().removal, member_index);
+  }
+  bool IsReportAwaited(const Peer& peer) const;
+  void WithholdUncommittedEntries(const Peer& peer, std::vector<EntryView>& entries) const;
+  bool IsStandbyCurrent(const Peer& peer) const;
+  std::optional<VoterRemoval> ChooseVoters();
+  void UpdateVoters();
 
   // raft_placement.cc
   void UpdatePlacement();
@@ -301,6 +318,7 @@ class Raft {
   const size_t max_batch_size_;
   const bool prefers_last_member_;
   const Duration second_standby_wait_;
+  const Duration voter_removal_delay_;
   Duration (*const get_cpu_time_)();
   PrimaryPlacement placement_;
   BatchPacer batch_pacer_;
@@ -309,6 +327,7 @@ class Raft {
 
   DurableState state_;
   Role role_ = Role::kStandby;
+  bool has_learned_terms_ = false;
   bool is_recovering_ = true;
   std::optional<LogPosition> lost_position_;  // As in RecoveredLog, until the recovery ends.
   const bool is_lost_position_exact_;

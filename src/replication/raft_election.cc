@@ -38,7 +38,7 @@ void Raft::StartCampaign(Role role) {
   ScheduleElection(is_pre_vote ? GenerateRetryDelay(host_) : kElectionTimeout);
   primary_index_.reset();
   if (const Status status = CheckForDataLoss(); !status.IsOk()) return host_.HandleDataLoss(status);
-  if (!IsElectable(log_.GetLast())) return;
+  if (!IsElectable(log_.GetLast()) || !IsVoter(member_index_)) return;
   if (!is_pre_vote) {
     AdoptTerm(state_.term + 1);
     voted_for_ = member_index_;
@@ -67,6 +67,8 @@ Status Raft::CheckForDataLoss() const {
   // That primary had every committed entry, and the peers' logs have grown since their Hello. A
   // later loss is reported by the members that have it.
   if (has_seen_primary_) return {};
+  // An absent non-voter may have an intact copy.
+  if (!std::ranges::all_of(peers_, &Peer::has_reported_term)) return {};
   const LogPosition last =
       std::max({log_.GetLast(), peers_[0].last_hello.last, peers_[1].last_hello.last});
   if (!lost_position_ || IsElectable(last)) return {};
@@ -121,6 +123,11 @@ void Raft::HandleVoteReply(Peer& peer, const VoteReply& reply) {
 }
 
 bool Raft::HasWonElection(Vote Peer::* vote) const {
+  if (const std::optional<VoterRemoval> removal = log_.GetLast().removal) {
+    if (peers_[IsVoter(peers_[0].index) ? 0 : 1].*vote == Vote::kNone) return false;
+    // Each of the two voters has had every committed entry, and one still has.
+    if (!removal->is_joint) return true;
+  }
   const bool is_unanimous = std::ranges::count(peers_, Vote::kNone, vote) == 0;
   const auto recovered_vote_count =
       std::ranges::count(peers_, Vote::kGranted, vote) + (is_recovering_ ? 0 : 1);

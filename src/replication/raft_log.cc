@@ -13,11 +13,22 @@ size_t GetTotalSize(const std::vector<EntryView>& entries) {
   return size;
 }
 
-LogPosition RaftLog::GetPosition(LogIndex index) const {
+const LogPosition& RaftLog::FindRunStart(LogIndex index) const {
   CHECK_GE(index, GetBase().index);
   CHECK_LE(index, last_index_);
-  const auto next_term = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
-  return {std::prev(next_term)->term, index};
+  return *std::prev(std::ranges::upper_bound(run_starts_, index, {}, &LogPosition::index));
+}
+
+LogPosition RaftLog::GetPosition(LogIndex index) const {
+  const LogPosition& start = FindRunStart(index);
+  return {start.term, index, start.removal};
+}
+
+LogIndex RaftLog::FindImpliedCommitIndex() const {
+  const auto run = std::ranges::find_if(
+      run_starts_.rbegin(), run_starts_.rend(),
+      [&](const LogPosition& start) { return start.removal != run_starts_.back().removal; });
+  return run == run_starts_.rend() ? 0 : run->index;
 }
 
 bool RaftLog::Contains(LogPosition position) const {
@@ -26,16 +37,15 @@ bool RaftLog::Contains(LogPosition position) const {
 }
 
 LogIndex RaftLog::FindPossibleMatch(LogPosition limit) const {
-  const auto next_term = std::ranges::upper_bound(term_starts_, limit.term, {}, &LogPosition::term);
-  return std::min(limit.index,
-                  next_term == term_starts_.end() ? last_index_ : next_term->index - 1);
+  const auto next_term = std::ranges::upper_bound(run_starts_, limit.term, {}, &LogPosition::term);
+  return std::min(limit.index, next_term == run_starts_.end() ? last_index_ : next_term->index - 1);
 }
 
 EntryView RaftLog::GetEntry(LogIndex index) const {
   CHECK_GE(index, GetFirstCachedIndex());
   CHECK_LE(index, last_index_);
   const Entry& entry = cache_[index - GetFirstCachedIndex()];
-  return {entry.term, entry.payload};
+  return {entry.term, entry.payload, entry.removal};
 }
 
 std::vector<EntryView> RaftLog::GetEntries(LogIndex first_index, LogIndex last_index,
@@ -48,12 +58,13 @@ std::vector<EntryView> RaftLog::GetEntries(LogIndex first_index, LogIndex last_i
   return entries;
 }
 
-void RaftLog::Append(Term term, std::string payload) {
-  CHECK_GE(term, term_starts_.back().term);
+void RaftLog::Append(Term term, std::string payload, std::optional<VoterRemoval> removal) {
+  CHECK_GE(term, run_starts_.back().term);
   ++last_index_;
-  if (term > term_starts_.back().term) term_starts_.push_back({term, last_index_});
+  if (term > run_starts_.back().term || removal != run_starts_.back().removal)
+    run_starts_.push_back({term, last_index_, removal});
   cache_size_ += GetEntrySize({term, payload});
-  cache_.push_back({term, std::move(payload)});
+  cache_.push_back({term, std::move(payload), removal});
 }
 
 void RaftLog::TruncateAfter(LogIndex index) {
@@ -61,11 +72,11 @@ void RaftLog::TruncateAfter(LogIndex index) {
     cache_size_ -= GetEntrySize(GetEntry(last_index_));
     cache_.pop_back();
   }
-  while (term_starts_.back().index > index) term_starts_.pop_back();
+  while (run_starts_.back().index > index) run_starts_.pop_back();
 }
 
 void RaftLog::Reset(LogPosition base) {
-  term_starts_ = {base};
+  run_starts_ = {base};
   last_index_ = base.index;
   cache_.clear();
   cache_size_ = 0;
@@ -75,8 +86,8 @@ void RaftLog::DiscardThrough(LogIndex index) {
   if (index <= GetBase().index) return;
   EvictThrough(index, 0);
   const LogPosition base = GetPosition(index);
-  std::erase_if(term_starts_, [&](LogPosition start) { return start.index <= index; });
-  term_starts_.insert(term_starts_.begin(), base);
+  std::erase_if(run_starts_, [&](LogPosition start) { return start.index <= index; });
+  run_starts_.insert(run_starts_.begin(), base);
 }
 
 void RaftLog::EvictThrough(LogIndex index, size_t max_size) {

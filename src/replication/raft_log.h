@@ -9,14 +9,22 @@
 
 namespace snapshard::replication {
 
-// The part of a member's log that is in memory: the term of every entry after the base, and the
-// payloads of a suffix. The entries up to the base have been discarded.
+// The part of a member's log that is in memory: the term and the voters of every entry after the
+// base, and the payloads of a suffix. The entries up to the base have been discarded.
 class RaftLog {
  public:
-  LogPosition GetBase() const { return term_starts_.front(); }
-  LogPosition GetLast() const { return {term_starts_.back().term, last_index_}; }
+  LogPosition GetBase() const { return run_starts_.front(); }
+  LogPosition GetLast() const {
+    return {run_starts_.back().term, last_index_, run_starts_.back().removal};
+  }
+  // Returns the first index, or that of the base, from which the term and the voters are those of
+  // `index`. Requires: as GetPosition().
+  LogIndex GetRunStartIndex(LogIndex index) const { return FindRunStart(index).index; }
   // Requires: GetBase().index <= index <= GetLast().index.
   LogPosition GetPosition(LogIndex index) const;
+  // Returns the index that the last change of the voters proves to be committed, or 0: a primary
+  // proposes a change only after the first entry of the preceding run has committed.
+  LogIndex FindImpliedCommitIndex() const;
   bool Contains(LogPosition position) const;
   // Returns the highest index, at most `limit.index`, whose term is at most `limit.term`. A result
   // below the base is only an upper bound.
@@ -30,7 +38,7 @@ class RaftLog {
   std::vector<EntryView> GetEntries(LogIndex first_index, LogIndex last_index,
                                     size_t max_size) const;
 
-  void Append(Term term, std::string payload);
+  void Append(Term term, std::string payload, std::optional<VoterRemoval> removal = std::nullopt);
   // Requires: every entry after `index` is cached.
   void TruncateAfter(LogIndex index);
   // Removes all entries.
@@ -44,10 +52,13 @@ class RaftLog {
   struct Entry {
     Term term = 0;
     std::string payload;
+    std::optional<VoterRemoval> removal;
   };
 
-  // The base, and then the first position of each later term.
-  std::vector<LogPosition> term_starts_{LogPosition{}};
+  const LogPosition& FindRunStart(LogIndex index) const;
+
+  // The base, and then each position at which the term or the voters change.
+  std::vector<LogPosition> run_starts_{LogPosition{}};
   LogIndex last_index_ = 0;
   std::deque<Entry> cache_;
   size_t cache_size_ = 0;

@@ -23,9 +23,13 @@ Duration UpdateRoundTripTime(std::optional<Duration> estimate, Duration sample) 
 }  // namespace
 
 LogIndex Raft::Propose(std::string payload) {
+  return AppendEntry(std::move(payload), log_.GetLast().removal);
+}
+
+LogIndex Raft::AppendEntry(std::string payload, std::optional<VoterRemoval> removal) {
   CHECK(IsPrimary());
   unwritten_size_ += GetEntrySize({state_.term, payload});
-  log_.Append(state_.term, std::move(payload));
+  log_.Append(state_.term, std::move(payload), removal);
   return log_.GetLast().index;
 }
 
@@ -55,6 +59,7 @@ void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_ind
   Peer& peer = GetPeer(receiver);
   peer.progress.is_reading = false;
   if (first_index == peer.progress.next_index && first_index > log_.GetBase().index) {
+    WithholdUncommittedEntries(peer, entries);
     SendAppend(peer, std::move(entries));
   }
 }
@@ -66,6 +71,8 @@ void Raft::BecomePrimary() {
   catch_up_index_.reset();
   erasure_index_ = 0;
   EndRecovery();
+  // Otherwise a voter that was removed earlier would not get the entries of that time.
+  commit_index_ = std::max(commit_index_, log_.FindImpliedCommitIndex());
   contact_time_ = message_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);
   first_index_of_term_ = Propose({});
@@ -77,6 +84,7 @@ void Raft::BecomePrimary() {
 void Raft::ProducePrimaryBatch() {
   if (now_ >= contact_time_ + kElectionTimeout) return ResignAsPrimary();
   for (Peer& peer : peers_) peer.lag.HandleTime(now_);
+  UpdateVoters();
   if (written_index_ <= commit_index_) {
     batch_pacer_.HandleCommit(/*has_waiting_entries=*/written_index_ < log_.GetLast().index);
   }
@@ -88,7 +96,11 @@ void Raft::ProducePrimaryBatch() {
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
     SendEntries(peer);
-    if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
+    if (now_ < peer.progress.heartbeat_deadline) continue;
+    SendAppend(peer, {});
+    if (peer.is_connected && !IsVoter(peer.index) &&
+        peer.last_hello.generations != state_.generations)
+      SendHello(peer, /*needs_reply=*/true);
   }
   if (transfer_) AttemptTransfer();
 }
@@ -105,7 +117,8 @@ std::optional<Duration> Raft::GetNextBatchTime() const {
   std::optional<Duration> round_trip_time;
   for (const Peer& peer : peers_) {
     const std::optional<Duration> time = peer.progress.round_trip_time;
-    if (peer.lag.IsCurrent(now_) && (!round_trip_time || time < round_trip_time)) {
+    if (peer.lag.IsCurrent(now_) && IsVoter(peer.index) &&
+        (!round_trip_time || time < round_trip_time)) {
       round_trip_time = time;
     }
   }
@@ -113,8 +126,14 @@ std::optional<Duration> Raft::GetNextBatchTime() const {
   return flush_start_time_ + std::max(*round_trip_time / 2, batch_pacer_.GetInterval());
 }
 
+// A primary that hears only a non-voter cannot commit.
+void Raft::RecordAnswer(Peer& peer) {
+  peer.progress.answer_time = now_;
+  if (IsVoter(peer.index)) contact_time_ = message_time_ = now_;
+}
+
 void Raft::ResetProgress(Peer& peer) {
-  peer.progress = {.heartbeat_deadline = now_};
+  peer.progress = {.heartbeat_deadline = now_, .answer_time = now_};
   peer.lag.Reset(commit_index_);
   Rewind(peer.progress, written_index_ + 1);
 }
@@ -142,7 +161,11 @@ void Raft::SendEntries(Peer& peer) {
       }
       return;
     }
-    SendAppend(peer, log_.GetEntries(progress.next_index, last_index, max_batch_size_));
+    std::vector<EntryView> entries =
+        log_.GetEntries(progress.next_index, last_index, max_batch_size_);
+    WithholdUncommittedEntries(peer, entries);
+    if (entries.empty()) return;
+    SendAppend(peer, std::move(entries));
   }
 }
 
@@ -175,7 +198,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   if (!IsPrimary()) return;
   CHECK_LE(reply.flushed_index, log_.GetLast().index);
-  contact_time_ = message_time_ = now_;
+  RecordAnswer(peer);
   Progress& progress = peer.progress;
   progress.reply_time = now_;
   progress.is_recovering = reply.is_recovering;
@@ -205,7 +228,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
 
 void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   if (!IsPrimary()) return;
-  contact_time_ = message_time_ = now_;
+  RecordAnswer(peer);
   Progress& progress = peer.progress;
   const bool needed_checkpoint = progress.next_index <= log_.GetBase().index;
   if (rejection.probe_number != progress.probe_number || needed_checkpoint) return;
@@ -235,7 +258,8 @@ void Raft::AdvanceCommitIndex() {
 Duration Raft::GetFlushLag() const { return now_ - flush_lag_start_time_.value_or(now_); }
 
 bool Raft::IsStandbyAvailable(const Peer& peer) const {
-  return peer.is_connected && peer.lag.IsCurrent(now_) && !peer.progress.is_recovering;
+  return peer.is_connected && peer.lag.IsCurrent(now_) && !peer.progress.is_recovering &&
+         IsVoter(peer.index);
 }
 
 bool Raft::AreAllStandbysAvailable() const {

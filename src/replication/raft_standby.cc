@@ -83,7 +83,7 @@ void Raft::AppendEntries(const AppendRequest& request) {
     log_.TruncateAfter(index - 1);
     written_index_ = std::min(written_index_, index - 1);
     flushed_index_ = std::min(flushed_index_, index - 1);
-    log_.Append(entry.term, std::string(entry.payload));
+    log_.Append(entry.term, std::string(entry.payload), entry.removal);
   }
 }
 

@@ -43,6 +43,7 @@ Counter election_counter("replication_elections_total", "Elections that this mem
 Gauge term_gauge("replication_term", "The member's current term.");
 Gauge lag_gauge("replication_lag_entries",
                 "On a primary, the entries that its slowest standby has not flushed.");
+Gauge voter_gauge("replication_voters", "The voters of the group according to this member's log.");
 Gauge synchronous_gauge("replication_synchronous_standbys",
                         "On a primary, the standbys that keep up with its commits.");
 
@@ -68,7 +69,9 @@ class GroupMember final : public ReplicatedLog,
   }
   LogIndex GetReplicatedIndex() const override { return raft_.GetReplicatedIndex(); }
   Duration GetSecondStandbyWait() const override { return options_.second_standby_wait; }
-  MemberEpoch GetEpoch() const override { return {raft_.GetTerm(), raft_.GetGenerations()}; }
+  MemberEpoch GetEpoch() const override {
+    return {raft_.GetTerm(), raft_.GetGenerations(), raft_.FindNonVoter()};
+  }
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
   void TransferPrimary(std::optional<uint16_t> member_index) override;
   void AssignPrimary(uint16_t member_index) override;
@@ -140,6 +143,7 @@ class GroupMember final : public ReplicatedLog,
   void HandleReplacement(uint32_t generation) override;
   void HandleDataLoss(const Status& reason) override { Stop(reason); }
   void ReportHandover(std::string_view reason) override;
+  void ReportVoterChange(MemberIndex member_index, bool is_voter) override;
   bool PollHandoverDrain() override {
     return !promoted_term_ || state_machine_.PollHandoverDrain();
   }
@@ -280,7 +284,8 @@ LogIndex GroupMember::Propose(std::string payload) {
 
 MemberState GroupMember::GetState() const {
   if (promoted_term_) return MemberState::kPrimary;
-  return raft_.IsRecovering() || raft_.IsCatchingUp() || IsRebuildingState()
+  const bool is_non_voter = raft_.FindNonVoter() == environment_.node_id.index;
+  return raft_.IsRecovering() || raft_.IsCatchingUp() || IsRebuildingState() || is_non_voter
              ? MemberState::kRecovering
              : MemberState::kStandby;
 }
@@ -302,6 +307,12 @@ void GroupMember::AdvanceTerm(Term term) {
 
 void GroupMember::ReportHandover(std::string_view reason) {
   LogWarning("{} hands over term {}: {}", environment_.node_id.GetName(), raft_.GetTerm(), reason);
+}
+
+void GroupMember::ReportVoterChange(MemberIndex member_index, bool is_voter) {
+  const std::string name = GetPeerId(environment_.node_id, member_index).GetName();
+  if (is_voter) return LogInfo("{} has caught up, and is a voter again", name);
+  LogWarning("{} is absent, and is no voter until it has caught up", name);
 }
 
 void GroupMember::SendMessage(MemberIndex receiver, const Message& message) {
@@ -601,6 +612,7 @@ void GroupMember::SampleGauges() const {
   term_gauge.Set(raft_.GetTerm());
   lag_gauge.Set(raft_.IsPrimary() ? raft_.GetLog().GetLast().index - raft_.GetReplicatedIndex()
                                   : 0);
+  voter_gauge.Set(raft_.FindNonVoter() ? kMemberCount - 1 : kMemberCount);
   synchronous_gauge.Set(raft_.CountSynchronousStandbys());
 }
 

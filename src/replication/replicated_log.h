@@ -125,6 +125,9 @@ struct ReplicationOptions {
   // How long GetSynchronousIndex() waits for the third copy of a committed entry. A standby that
   // takes longer is excluded until it has caught up and a backoff has passed.
   Duration second_standby_wait{};
+  // From cluster version 6 on, a standby that has not answered its primary for this long leaves the
+  // voters, until it has caught up.
+  Duration voter_removal_delay = std::chrono::seconds(30);
   // Under continuous load, batches start up to this far apart. That saves most
   // flushes and shortens the tail of the latency where the members share a machine. Elsewhere it
   // would only delay commits, so it is off (journal/one-machine-tail.md).
@@ -195,7 +198,8 @@ class ReplicatedLog {
   // it.
   virtual void ExpediteBatch() = 0;
 
-  // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
+  // Returns kPrimary exactly between HandlePromotion() and HandleDemotion(). A member that knows
+  // that it is no voter is kRecovering.
   virtual MemberState GetState() const = 0;
   // On a primary, the committed entries up to this index are on every standby that is not excluded.
   // No safety argument depends on it.

@@ -31,6 +31,10 @@ SimulationOptions GenerateSimulationOptions(uint64_t seed, GroupId group_count) 
 ReplicationOptions GenerateReplicationOptions(Random& random) {
   const size_t segment_size = size_t{512} << random.GenerateBelow(5);
   return {.second_standby_wait = std::chrono::milliseconds(random.IsOneIn(4) ? 0 : 20),
+          // The longer faults then remove a voter.
+          .voter_removal_delay = segment_size % 3 == 2
+                                     ? milliseconds(segment_size >= 2048 ? 600 : 1500)
+                                     : ReplicationOptions().voter_removal_delay,
           .max_batch_interval = std::chrono::milliseconds(segment_size >= 4096 ? 3 : 0),
           .placement = {.leaves_degraded_member = true,
                         .returns_to_preferred_member = true,
@@ -63,14 +67,19 @@ SimulatedNode& Deployment::ReplaceMember(NodeId node_id) {
   return GetNode(node_id);
 }
 
-SimulatedNode& Deployment::AddMachine(NodeId node_id) {
-  ReplicationOptions options = options_;
+void Deployment::UpdateConfiguration(NodeId node_id) {
   for (uint16_t index = 0; index < kMemberCount; ++index) {
-    options.member_generations[index] = generations_[{node_id.role, node_id.group, index}];
+    node_options_.at(node_id)->member_generations[index] =
+        generations_[{node_id.role, node_id.group, index}];
   }
+}
+
+SimulatedNode& Deployment::AddMachine(NodeId node_id) {
+  const auto options = node_options_[node_id] = std::make_shared<ReplicationOptions>(options_);
+  UpdateConfiguration(node_id);
   SimulatedNode& node =
       simulation_.AddNode(node_id, [factory = factory_, options](NodeEnvironment& environment) {
-        return (*factory)(environment, options);
+        return (*factory)(environment, *options);
       });
   nodes_[node_id] = &node;
   if (const auto disk = initial_disks_.extract(node_id)) node.GetDisk().RestoreImage(disk.mapped());

@@ -41,6 +41,9 @@ class Deployment {
   // Starts the next generation of a member on a new machine. The old machine is left as it is.
   // The configuration of the other members is not updated.
   SimulatedNode& ReplaceMember(NodeId node_id);
+  // The node's next start knows the current generations of its group.
+  void UpdateConfiguration(NodeId node_id);
+  const ReplicationOptions& GetOptions() const { return options_; }
 
   SimulatedNode& GetNode(NodeId node_id) const { return *nodes_.at(node_id); }
   // Without the machines that were replaced.
@@ -65,6 +68,7 @@ class Deployment {
   std::shared_ptr<ApplicationFactory> factory_;
   std::map<NodeId, SimulatedNode*> nodes_;
   std::map<NodeId, uint32_t> generations_;
+  std::map<NodeId, std::shared_ptr<ReplicationOptions>> node_options_;
   std::map<NodeId, SimulatedDisk::Image> initial_disks_;
 };
 

@@ -25,12 +25,14 @@ void RaftModel::Machine::WriteLog(const LogWrite& write) {
   CHECK(!pending_write);
   pending_write = PendingWrite{write.previous.index};
   for (const EntryView& entry : write.entries) {
-    pending_write->entries.push_back({entry.term, std::string(entry.payload)});
+    pending_write->entries.push_back({entry.term, std::string(entry.payload), entry.removal});
   }
 }
 
-RaftModel::RaftModel(uint64_t seed, Duration second_standby_wait, Duration max_batch_interval)
+RaftModel::RaftModel(uint64_t seed, Duration second_standby_wait, Duration max_batch_interval,
+                     Duration voter_removal_delay)
     : options_{.second_standby_wait = second_standby_wait,
+               .voter_removal_delay = voter_removal_delay,
                .max_batch_interval = max_batch_interval,
                .max_batch_size = kMaxBatchSize},
       random_(seed) {
@@ -55,7 +57,8 @@ void RaftModel::Restart(size_t number, Disk disk) {
   start_numbers_[number] = ++start_count_;
 
   RecoveredLog recovered{.state = machine.disk.state};
-  for (const auto& [term, payload] : machine.disk.entries) recovered.log.Append(term, payload);
+  for (const auto& [term, payload, removal] : machine.disk.entries)
+    recovered.log.Append(term, payload, removal);
   recovered.state.term = std::max(recovered.state.term, recovered.log.GetLast().term);
   if (recovered.log.GetLast().index < recovered.state.required_index) {
     recovered.lost_position = recovered.log.GetLast();
@@ -151,7 +154,7 @@ void RaftModel::CheckInvariants(Machine& machine) {
   const Raft& raft = *machine.raft;
   const auto get_entry = [&](LogIndex index) {
     const EntryView entry = raft.GetLog().GetEntry(index);
-    return StoredEntry{entry.term, std::string(entry.payload)};
+    return StoredEntry{entry.term, std::string(entry.payload), entry.removal};
   };
   for (LogIndex index = 1; index <= raft.GetApplicableIndex(); ++index) {
     if (index > committed_entries_.size()) {

@@ -23,6 +23,7 @@ class RaftModel {
   struct StoredEntry {
     Term term = 0;
     std::string payload;
+    std::optional<VoterRemoval> removal;
 
     bool operator==(const StoredEntry&) const = default;
   };
@@ -45,7 +46,8 @@ class RaftModel {
 
   // Machines 0 to 2 run the members of the same index.
   explicit RaftModel(uint64_t seed = 1, Duration second_standby_wait = kSecondStandbyWait,
-                     Duration max_batch_interval = {});
+                     Duration max_batch_interval = {},
+                     Duration voter_removal_delay = Duration::max());
 
   Raft& GetRaft(size_t machine) { return *machines_[machine].raft; }
   const Disk& GetDisk(size_t machine) const { return machines_[machine].disk; }

@@ -11,8 +11,10 @@ namespace {
 class RandomWalk {
  public:
   // Each seed has its own weights, so that some runs dwell on elections and others on restarts.
-  explicit RandomWalk(uint64_t seed)
-      : model_(seed, seed % 3 == 0 ? kSecondStandbyWait : Duration::zero()), random_(seed) {
+  explicit RandomWalk(uint64_t seed, bool removes_voters = false)
+      : model_(seed, seed % 3 == 0 ? kSecondStandbyWait : Duration::zero(), {},
+               removes_voters ? 3 * kHeartbeatInterval : Duration::max()),
+        random_(seed) {
     const std::array<std::pair<Step, uint64_t>, 12> max_weights = {{
         {&RandomWalk::DeliverPacket, 100},
         {&RandomWalk::DeliverDelayedPacket, 15},
@@ -30,11 +32,39 @@ class RandomWalk {
     for (const auto& [step, max_weight] : max_weights) {
       steps_.insert(steps_.end(), random_.GenerateBetween(1 + max_weight / 5, max_weight), step);
     }
+    if (!removes_voters) return;
+    steps_.insert(steps_.end(), random_.GenerateBetween(2, 20), &RandomWalk::RunTwoMachines);
+    steps_.insert(steps_.end(), random_.GenerateBetween(0, 6), &RandomWalk::Restart);
   }
 
   void TakeStep() { (this->*random_.Choose(steps_))(random_.GenerateBelow(kMemberCount)); }
 
   size_t GetCommitCount() const { return model_.GetCommittedEntries().size(); }
+
+  size_t CountVoterChanges() const {
+    const auto& entries = model_.GetCommittedEntries();
+    size_t change_count = 0;
+    for (size_t index = 1; index < entries.size(); ++index)
+      change_count += entries[index].removal != entries[index - 1].removal ? 1 : 0;
+    return change_count;
+  }
+
+  // Ends the faults. Returns whether the group then commits with three voters.
+  bool Recover() {
+    const size_t commit_count = GetCommitCount();
+    for (size_t machine = 0; machine < kMemberCount; ++machine) {
+      model_.Settle();
+      model_.GetRaft(machine).HandleLinkOpened((machine + 1) % kMemberCount);
+    }
+    for (size_t step = 0; step < 300; ++step) {
+      SendHeartbeats(step % kMemberCount);
+      Propose(step % kMemberCount);
+      model_.Settle();
+      if (GetCommitCount() > commit_count && !model_.GetCommittedEntries().back().removal)
+        return true;
+    }
+    return false;
+  }
 
  private:
   using Step = void (RandomWalk::*)(size_t machine);
@@ -94,6 +124,15 @@ class RandomWalk {
 
   void SettleTwoMachines(size_t machine) { model_.Settle({machine, (machine + 1) % kMemberCount}); }
 
+  // The third machine is absent, for up to the delay of its removal.
+  void RunTwoMachines(size_t machine) {
+    for (uint64_t count = random_.GenerateBetween(1, 4); count > 0; --count) {
+      SettleTwoMachines(machine);
+      SendHeartbeats(machine);
+    }
+    if (random_.IsOneIn(2)) model_.TakePackets(machine, (machine + 2) % kMemberCount);
+  }
+
   void SettleWithoutAppends(size_t /*machine*/) {
     model_.Settle({0, 1, 2},
                   [](const RaftModel::Packet& packet) { return packet.Holds<AppendRequest>(); });
@@ -117,6 +156,18 @@ TEST(RaftRandomTest, StaysSafeUnderArbitraryInterleavings) {
     commit_count += walk.GetCommitCount();
   });
   EXPECT_GT(commit_count, 0);
+}
+
+TEST(RaftRandomTest, StaysSafeAndRecoversWhileVotersChange) {
+  ASSERT_TRUE(ActivateClusterVersion(6).IsOk());
+  size_t change_count = 0;
+  simulation::ForEachSeed(1500, [&](uint64_t seed) {
+    RandomWalk walk(seed, /*removes_voters=*/true);
+    for (int step = 0; step < 1500; ++step) walk.TakeStep();
+    change_count += walk.CountVoterChanges();
+    EXPECT_TRUE(walk.Recover()) << "seed " << seed;
+  });
+  EXPECT_GT(change_count, 0);
 }
 
 }  // namespace
