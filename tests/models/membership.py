@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A model of a group whose voters change between three and two, and a search of its states.
 
-It is the design of journal/membership-model.md, which the product does not implement yet. An absent
+It is the design of journal/membership-model.md; voter_removal.py is the implemented case. An absent
 member leaves the voters, and a non-voter is seeded and then added. Any member can restart with its
 current, an old or an empty disk, and cannot tell which.
 
