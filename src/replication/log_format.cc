@@ -21,6 +21,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kEndFileName = "end";
+constexpr std::string_view kSummaryFileName = "summary";
 constexpr size_t kEndSlotSize = 4096;
 constexpr size_t kMaxSearchPassCount = 256;
 constexpr uint64_t kBlockSize = 4096;
@@ -180,6 +181,19 @@ Status LogDirectory::WriteEnd(File& end_file, const LogEnd& end) const {
   RETURN_IF_ERROR(end_file.Write(end.frame_number % 2 * kEndSlotSize, EncodeHeader(Encode(end))));
   return end_file.Sync();
 }
+
+Result<std::vector<SegmentSummary>> LogDirectory::ReadSummaries() const {
+  const Path path = path_ / kSummaryFileName;
+  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system_, path));
+  ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, contents));
+  return Decode<std::vector<SegmentSummary>>(body);
+}
+
+Status LogDirectory::WriteSummaries(const std::vector<SegmentSummary>& summaries) const {
+  return ReplaceFile(file_system_, path_ / kSummaryFileName, EncodeHeader(Encode(summaries)));
+}
+
+Status LogDirectory::RemoveSummaries() const { return RemoveFile(path_ / kSummaryFileName); }
 
 Result<std::vector<uint64_t>> LogDirectory::ListSegments() const {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.ListDirectory(path_));

@@ -23,6 +23,21 @@ struct Segment {
   uint64_t file_size = 0;
 };
 
+// What a start would learn from the frames of a closed segment. Its entries are committed, and have
+// the term and the voters of `previous`.
+struct SegmentSummary {
+  uint64_t number = 0;
+  uint64_t salt = 0;
+  uint64_t first_frame_number = 0;
+  uint64_t last_frame_number = 0;
+  LogPosition previous;
+  // The size in bytes and the last index of each extent, from the header on. It is not empty.
+  std::vector<std::pair<uint64_t, LogIndex>> extents;
+
+  LogIndex GetLastIndex() const { return extents.back().second; }
+  SNAPSHARD_FIELDS(number, salt, first_frame_number, last_frame_number, previous, extents)
+};
+
 // The unit of one flush.
 struct Frame {
   uint64_t number = 0;  // Consecutive across segments.
@@ -82,6 +97,11 @@ class LogDirectory {
   Result<std::unique_ptr<File>> ReplaceEndFile(const LogEnd& end) const;
   // Overwrites the older of the two slots of `end_file`, which is not atomic.
   Status WriteEnd(File& end_file, const LogEnd& end) const;
+
+  // The summaries only shorten a start. ReadSummaries() has the errors of ReadState().
+  Result<std::vector<SegmentSummary>> ReadSummaries() const;
+  Status WriteSummaries(const std::vector<SegmentSummary>& summaries) const;
+  Status RemoveSummaries() const;
 
   Result<std::vector<uint64_t>> ListSegments() const;
   Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;

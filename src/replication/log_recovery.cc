@@ -12,6 +12,8 @@ namespace {
 // Rebuilds the log from the segments, which it must be given in order.
 struct LogReplay {
   Status ReplaySegment(const LogDirectory& directory, uint64_t number);
+  // Returns false, without an effect, if the segment must be read.
+  bool ReplaySummary(const LogDirectory& directory, const SegmentSummary& summary);
   std::optional<uint64_t> RecoverSalt(std::string_view contents);
   void ReplayFrames(const Segment& segment, const SegmentBytes& file);
   bool ContinuesLog(const Frame& frame) const;
@@ -26,7 +28,7 @@ struct LogReplay {
   // The last position of `index` that no lost frame can have overwritten.
   std::optional<LogPosition> committed_position;
   uint64_t last_frame_number = 0;
-  std::string last_frame;
+  std::string last_frame;  // Empty if it has not been read.
   // A frame is written only after the previous one is durable, so a valid frame after an invalid
   // one shows damage. Only the end file distinguishes an invalid last frame from a torn write.
   bool is_damaged = false;
@@ -38,6 +40,14 @@ struct LogReplay {
   LogIndex known_commit_index = 0;
   LogPosition known_position;
 };
+
+Result<Segment> ReadSegmentHeader(const LogDirectory& directory, uint64_t number) {
+  ASSIGN_OR_RETURN(const auto file, directory.OpenSegment(number));
+  ASSIGN_OR_RETURN(const std::string header, file->Read(0, kSegmentHeaderSize));
+  ASSIGN_OR_RETURN(Segment segment, directory.DecodeSegmentHeader(number, header));
+  ASSIGN_OR_RETURN(segment.file_size, file->GetSize());
+  return segment;
+}
 
 Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) {
   ASSIGN_OR_RETURN(const SegmentBytes file, directory.ReadSegment(number));
@@ -57,6 +67,39 @@ Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) 
     ReplayFrames({number, *salt, contents.size()}, file);
   }
   return {};
+}
+
+bool LogReplay::ReplaySummary(const LogDirectory& directory, const SegmentSummary& summary) {
+  const bool continues_log =
+      index.IsEmpty() ||
+      (summary.first_frame_number == last_frame_number + 1 && summary.previous == log.GetLast());
+  if (!continues_log || is_damaged || first_unreadable_number != UINT64_MAX ||
+      summary.GetLastIndex() > durable_index)
+    return false;
+  const Result<Segment> segment = ReadSegmentHeader(directory, summary.number);
+  uint64_t end_offset = kSegmentHeaderSize;
+  for (const auto& [size, last_index] : summary.extents) end_offset += size;
+  if (!segment.IsOk() || segment->salt != summary.salt || segment->file_size < end_offset)
+    return false;
+
+  if (index.IsEmpty()) log.Reset(summary.previous);
+  uint64_t offset = kSegmentHeaderSize;
+  for (const auto& [size, last_index] : summary.extents) {
+    const LogPosition previous = log.GetLast();
+    log.ExtendWithoutPayloads(last_index);
+    index.AddFrame(
+        *segment, offset, size,
+        {.number = summary.first_frame_number, .previous = previous, .last = log.GetLast()});
+    offset += size;
+  }
+  committed_position = log.GetLast();
+  commit_index = std::max(commit_index, summary.GetLastIndex());
+  last_frame_number = summary.last_frame_number;
+  last_frame.clear();
+  known_frame_number = std::max(known_frame_number, last_frame_number);
+  known_commit_index = std::max(known_commit_index, commit_index);
+  known_position = std::max(known_position, log.GetLast());
+  return true;
 }
 
 // For a segment with an invalid header. Returns nothing if the segment is unreadable, or is a
@@ -145,6 +188,31 @@ void LogReplay::ReplayFrame(const Segment& segment, uint64_t offset, const Frame
   last_frame_number = frame.number;
 }
 
+// Reads the segments `numbers` into `replay`, except for those that `summaries` describe.
+Result<LogReplay> ReplaySegments(const LogDirectory& directory,
+                                 const std::vector<uint64_t>& numbers,
+                                 const std::vector<SegmentSummary>& summaries, LogReplay replay) {
+  for (const uint64_t number : numbers) {
+    const auto summary = std::ranges::lower_bound(summaries, number, {}, &SegmentSummary::number);
+    if (summary != summaries.end() && summary->number == number &&
+        replay.ReplaySummary(directory, *summary))
+      continue;
+    RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
+  }
+  return replay;
+}
+
+Result<LogReplay> ReplayLog(const LogDirectory& directory, const std::vector<uint64_t>& numbers,
+                            const LogReplay& empty_replay) {
+  if (const auto summaries = directory.ReadSummaries(); summaries.IsOk()) {
+    ASSIGN_OR_RETURN(LogReplay replay,
+                     ReplaySegments(directory, numbers, *summaries, empty_replay));
+    // Otherwise the later segments are lost, and the log continues in one that has not been read.
+    if (!replay.last_frame.empty()) return replay;
+  }
+  return ReplaySegments(directory, numbers, {}, empty_replay);
+}
+
 // A lost state file is equivalent to an old disk, which the member's recovery tolerates.
 Result<DurableState> ReadStateOrDefault(const LogDirectory& directory) {
   Result<DurableState> state = directory.ReadState();
@@ -209,8 +277,9 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   RETURN_IF_ERROR(directory.Create());
   ASSIGN_OR_RETURN(DurableState state, ReadStateOrDefault(directory));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
-  LogReplay replay{.durable_index = durable_index, .max_extent_size = options.max_batch_size};
-  for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
+  ASSIGN_OR_RETURN(LogReplay replay, ReplayLog(directory, numbers,
+                                               {.durable_index = durable_index,
+                                                .max_extent_size = options.max_batch_size}));
   replay.is_damaged = replay.is_damaged || replay.has_unreadable_tail;
   replay.index.SetFirstUnreadableNumber(replay.first_unreadable_number);
   RETURN_IF_ERROR(CheckEndPosition(directory, replay));

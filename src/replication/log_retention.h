@@ -12,7 +12,7 @@ namespace snapshard::replication {
 
 // A member that is catching up counts as absent once it has been silent for this long.
 inline constexpr Duration kCatchUpTimeout = std::chrono::seconds(30);
-// Bounds the log that is retained for an absent member, because each start reads the whole log.
+// Bounds the log that is retained for an absent member, and with it the size of its summary.
 inline constexpr uint64_t kMaxAbsenceLogSize = uint64_t{32} << 30;
 
 // Both in bytes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "runtime/blocking_call.h"
 
@@ -267,9 +268,33 @@ void LogStore::ReadEntries(LogIndex first_index, Function<void(std::vector<Entry
       [this, extent, first_index,
        done = std::move(done)](const Result<std::string>& bytes) mutable {
         if (!IsCurrent(extent.segment)) return done({});
-        if (!CheckStatus(bytes.GetStatus())) return;
+        if (!bytes.IsOk()) return HandleReadFailure(bytes.GetStatus());
         Result<std::vector<EntryView>> entries = DecodeExtent(extent, *bytes, first_index);
-        if (CheckStatus(entries.GetStatus())) done(*std::move(entries));
+        entries.IsOk() ? done(*std::move(entries)) : HandleReadFailure(entries.GetStatus());
+      });
+}
+
+// The next start must read every segment, so that it finds the damage.
+void LogStore::HandleReadFailure(const Status& status) {
+  has_failed_read_ = true;
+  background_worker_->Submit([this] { std::ignore = directory_.RemoveSummaries(); },
+                             [this, status] { handle_failure_(status); });
+}
+
+void LogStore::SummarizeSegments(const RaftLog& log, LogIndex index) {
+  const uint64_t min_size = std::max(options_.flush_request_size, options_.min_summarized_size);
+  if (GetActiveClusterVersion() < 6 || has_failed_read_ ||
+      tail_.index.GetSizeAfter(summarized_index_) < tail_.index.GetSizeAfter(index) + min_size) {
+    return;
+  }
+  summarized_index_ = index;
+  RunBlockingCall(
+      *background_worker_,
+      [this, summaries = tail_.index.SummarizeSegments(log, index)] {
+        return directory_.WriteSummaries(summaries);
+      },
+      [](const Status& status) {
+        if (!status.IsOk()) LogWarning("cannot save the summary of the log: {}", status.ToString());
       });
 }
 

@@ -48,6 +48,10 @@ class LogStore {
   // valid during `done`.
   void ReadEntries(LogIndex first_index, Function<void(std::vector<EntryView>)> done);
 
+  // Saves the summaries of the segments up to `index`, if enough of them have none. Requires:
+  // `index` is committed in `log`, and the state machine is durable up to it.
+  void SummarizeSegments(const RaftLog& log, LogIndex index);
+
   const SegmentIndex& GetIndex() const { return tail_.index; }
   // Whether a read of `segment` that has just ended has seen the file that the index describes.
   bool IsCurrent(const Segment& segment) const {
@@ -94,6 +98,7 @@ class LogStore {
     return tail_.segment.number < std::max(first_clean_number_, first_open_number_);
   }
   bool CheckStatus(const Status& status);
+  void HandleReadFailure(const Status& status);
 
   EventLoop& loop_;
   const LogDirectory directory_;
@@ -111,6 +116,8 @@ class LogStore {
   uint64_t first_clean_number_ = 0;          // No earlier segment is recycled.
   uint64_t first_open_number_ = 0;           // The earlier segments are closed.
   std::optional<uint64_t> replaced_number_;  // During ReplaceSegment().
+  LogIndex summarized_index_ = 0;
+  bool has_failed_read_ = false;
   // Last, because their jobs use the members above.
   std::unique_ptr<Worker> flush_worker_;
   std::unique_ptr<Worker> background_worker_;

@@ -67,6 +67,12 @@ void RaftLog::Append(Term term, std::string payload, std::optional<VoterRemoval>
   cache_.push_back({term, std::move(payload), removal});
 }
 
+void RaftLog::ExtendWithoutPayloads(LogIndex last_index) {
+  CHECK_GE(last_index, last_index_);
+  EvictThrough(last_index_, 0);
+  last_index_ = last_index;
+}
+
 void RaftLog::TruncateAfter(LogIndex index) {
   for (; last_index_ > index; --last_index_) {
     cache_size_ -= GetEntrySize(GetEntry(last_index_));

@@ -39,6 +39,8 @@ class RaftLog {
                                     size_t max_size) const;
 
   void Append(Term term, std::string payload, std::optional<VoterRemoval> removal = std::nullopt);
+  // Evicts all payloads, and appends entries like the last one up to `last_index`.
+  void ExtendWithoutPayloads(LogIndex last_index);
   // Requires: every entry after `index` is cached.
   void TruncateAfter(LogIndex index);
   // Removes all entries.

@@ -598,6 +598,7 @@ void GroupMember::TruncateLog() {
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }
+  store_.SummarizeSegments(raft_.GetLog(), std::min(durable_index, raft_.GetApplicableIndex()));
   const bool may_repeat_request =
       now_ >= flush_request_deadline_ || size_since_flush_request_ >= options_.flush_request_size;
   if (may_repeat_request && applied_index_ > durable_index &&

@@ -147,6 +147,9 @@ struct ReplicationOptions {
   // A member that falls further behind than this is seeded from a checkpoint, unless the sizes of
   // the store and the free space permit a longer log (log_retention.h).
   size_t max_retained_size = size_t{512} << 20;
+  // The segments below GetDurableIndex() are summarized for the next start whenever this much of
+  // them, and at least `flush_request_size`, has accumulated.
+  size_t min_summarized_size = size_t{16} << 20;
   // Applied entries beyond this are read from the disk when a standby needs them.
   size_t max_cache_size = size_t{8} << 20;
   // Limits one append, one flush and one checkpoint chunk, unless a single entry is larger.

@@ -95,6 +95,37 @@ uint64_t SegmentIndex::FindFirstNumberBefore(uint64_t number) const {
                                    : std::prev(used)->segment.number + 1;
 }
 
+std::vector<SegmentSummary> SegmentIndex::SummarizeSegments(const RaftLog& log,
+                                                            LogIndex last_index) const {
+  std::vector<SegmentSummary> summaries;
+  for (size_t position = 0; position + 1 < segments_.size(); ++position) {
+    const UsedSegment& used = segments_[position];
+    const UsedSegment& next = segments_[position + 1];
+    if (next.previous.index > last_index || next.previous.index <= used.previous.index ||
+        !log.Contains(next.previous) ||
+        log.GetRunStartIndex(next.previous.index) > used.previous.index) {
+      continue;
+    }
+    SegmentSummary summary{used.segment.number, used.segment.salt, used.first_frame_number,
+                           next.first_frame_number - 1, used.previous};
+    uint64_t offset = kSegmentHeaderSize;
+    LogIndex index = used.previous.index;
+    for (auto extent = FindFirstExtent(summary.number);
+         extent != extents_.end() && extent->segment.number == summary.number &&
+         extent->offset == offset && extent->first_index == index + 1;
+         ++extent) {
+      summary.extents.emplace_back(extent->size, extent->last_index);
+      offset += extent->size;
+      index = extent->last_index;
+      // AddFrame() would merge it with a next one, which follows an overwritten entry.
+      if (extent->size < max_extent_size_) break;
+    }
+    if (offset == used.end_offset && index == next.previous.index && log.Contains(used.previous))
+      summaries.push_back(std::move(summary));
+  }
+  return summaries;
+}
+
 uint64_t SegmentIndex::GetSizeAfter(LogIndex index) const {
   uint64_t size = 0;
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {

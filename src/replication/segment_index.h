@@ -73,6 +73,10 @@ class SegmentIndex {
   // Whether the files may have the entries of a gap after all.
   bool HasUnreadableFiles() const { return first_unreadable_number_ != UINT64_MAX; }
 
+  // Describes the segments that end at or before `last_index`, which must be committed. It omits
+  // those with a gap, an overwritten entry, or a change of the term or the voters in `log`.
+  std::vector<SegmentSummary> SummarizeSegments(const RaftLog& log, LogIndex last_index) const;
+
   bool IsEmpty() const { return segments_.empty(); }
   // These require !IsEmpty().
   const Segment& GetFirstSegment() const { return segments_.front().segment; }

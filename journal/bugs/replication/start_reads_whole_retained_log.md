@@ -9,6 +9,7 @@ Found by the model-run tests of [large stores](../../large-stores.md).
 - Got: it reads every segment. The retained log grows to the size of the store, up to 32 GiB, and further while a member is catching up.
 - Cause: OpenLog() in src/replication/log_recovery.cc builds the index of the log from all frames.
 
-Fix: none yet. A full segment could end with its index, so that a start reads the frames only from the store's durable index on.
+Fix: `log/summary` holds the extents of the retained segments, and a start reads only their headers. An index at the end of each segment would have changed the flush path, recycling and repairs.
+The separate file is only a cache, which each segment's salt validates. A segment with a change of the term or the voters is read as before.
 
 Test: `tests/regressions/replication/start_reads_whole_retained_log.py`.

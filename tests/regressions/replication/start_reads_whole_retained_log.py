@@ -1,12 +1,11 @@
 """While one member is down, a restart of another one reads all of the log that is retained for it, and the group accepts no write until then.
 
-Open: see docs/known-issues.md.
 Severity: long wait
 Trigger: two ordinary faults
 Promise: P5
 Expected: a start reads about store_flush_mb of the log.
 Got: it reads every segment. The retained log grows to the size of the store, up to 32 GiB, and further while a member is catching up.
-Cause: OpenLog() in src/replication/log_recovery.cc builds the index of the log from all frames.
+Cause: OpenLog() in src/replication/log_recovery.cc built the index of the log from all frames.
 """
 
 import storage_support

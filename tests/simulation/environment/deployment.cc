@@ -45,6 +45,7 @@ ReplicationOptions GenerateReplicationOptions(Random& random) {
           .max_segment_size = segment_size,
           .flush_request_size = segment_size << random.GenerateBelow(3),
           .max_retained_size = segment_size << random.GenerateBelow(5),
+          .min_summarized_size = segment_size,
           .max_cache_size = size_t{256} << random.GenerateBelow(8),
           .max_batch_size = size_t{512} << random.GenerateBelow(6)};
 }

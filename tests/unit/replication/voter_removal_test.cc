@@ -46,7 +46,13 @@ class VoterRemovalTest : public testing::Test {
         [&] { return group_.GetState(index) != MemberState::kRecovering; }, 10s));
   }
 
-  TestGroup group_;
+  static ReplicationOptions BuildOptions() {
+    ReplicationOptions options = TestGroup::GetSmallOptions();
+    options.min_summarized_size = options.max_segment_size;
+    return options;
+  }
+
+  TestGroup group_{{}, BuildOptions()};
   std::array<simulation::SimulatedDisk::Image, kMemberCount> old_images_;
 };
 
@@ -78,6 +84,27 @@ TEST_F(VoterRemovalTest, TruncatedLogsAndCheckpointsKeepTheVoters) {
   RestartEmpty(0);
   ExpectRecovery(0);
   EXPECT_EQ(GetNonVoters(0), "100");
+}
+
+TEST_F(VoterRemovalTest, SummarizedSegmentsServeTheReturningMemberDespiteDamage) {
+  group_.history.store_size = uint64_t{1} << 30;
+  ASSERT_TRUE(group_.Commit(2000, 100s));
+  group_.simulation.RunFor(1s);
+  for (const uint16_t index : {0, 1}) {
+    group_.GetNode(index).Kill();
+    simulation::SimulatedDisk& disk = group_.GetNode(index).GetDisk();
+    ASSERT_EQ(std::ranges::count(disk.ListFiles(), "/data/log/summary"), 1);
+    disk.DamageFile(fmt::format("/data/log/{:012}.segment", 10 + 5 * index), 1000);
+    Restart(index);
+    ExpectRecovery(index);
+    // A start that had read the damaged segment would begin its log after it.
+    EXPECT_LT(GetLog(index).GetBounds().base_index, 10);
+    EXPECT_FALSE(GetLog(index).MayContainEntry(10, 99));
+  }
+  group_.simulation.RunFor(90s);  // The scrubbers repair both logs.
+  Restart(2);
+  ASSERT_TRUE(group_.WaitUntilConverged(30s));
+  EXPECT_EQ(group_.history.install_count, 0);
 }
 
 TEST_F(VoterRemovalTest, ReplacedVoterRecoversFromTheOtherOne) {
