@@ -2,6 +2,7 @@
 """Times each statement of a file on two servers, and checks that the results agree."""
 
 import argparse
+import json
 import re
 import statistics
 import time
@@ -21,9 +22,11 @@ SECONDS_PER_STATEMENT = 0.5
 
 def time_statement(connection: Connection, statement: str) -> tuple[float, object]:
     """Returns the seconds and the result of one run, which is rolled back."""
+    text, _, values = statement.partition("\\bind")
+    parameters = {str(index): value for index, value in enumerate(json.loads(values or "[]"), 1)}
     with connection.transaction(force_rollback=True):
         start = time.perf_counter()
-        cursor = connection.execute(statement, prepare=True)
+        cursor = connection.execute(text, parameters or None, prepare=True)
         seconds = time.perf_counter() - start
         return seconds, Counter(cursor.fetchall()) if cursor.description else cursor.rowcount
 

@@ -115,6 +115,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Erasure, databases and materialized views](erasure-and-databases.md)
 - [Refusing what release 0.5.0 accepted](strict-input.md)
 - [Indexes whose selectivity is unknown](trial-plans.md)
+- [Statistics from samples, and plans for parameter values](statistics.md)
 
 ## Runtime and operations
 

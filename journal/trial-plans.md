@@ -1,6 +1,6 @@
 # Indexes whose selectivity is unknown
 
-`IS NULL`, ranges in an `OR`, `LIKE $1`, lists on several columns, and an `ORDER BY` that matches only an index's first columns all read the whole table. Columns have no statistics yet.
+`IS NULL`, ranges in an `OR`, `LIKE $1`, lists on several columns, and an `ORDER BY` that matches only an index's first columns all read the whole table. Columns had no statistics yet. [Statistics](statistics.md) have since replaced the trials.
 
 ## Options
 

@@ -1,6 +1,7 @@
 #include "datanode/command_handler.h"
 
 #include "common/cluster_version.h"
+#include "datanode/row_sampler.h"
 #include "runtime/blocking_call.h"
 #include "storage/key_range.h"
 #include "storage/lock_marker.h"
@@ -98,6 +99,22 @@ void CommandHandler::Run(const SampleBucketLoad& /*command*/, ReplySender send_r
   bucket_load_meter_.StartSample([send_reply = std::move(send_reply)](const auto& loads) mutable {
     send_reply(Encode(loads));
   });
+}
+
+void CommandHandler::Run(const SampleRows& command, ReplySender send_reply) {
+  constexpr StorageId kInvalidId = std::numeric_limits<StorageId>::max();
+  if (std::ranges::count(command.storage_ids, kInvalidId) > 0) {
+    return send_reply(
+        MakeError(sql_state::kProtocolViolation, "storage_id {} is invalid", kInvalidId));
+  }
+  const auto sampler = std::make_shared<RowSampler>(command, overlay_);
+  RunBlockingCall(
+      scan_worker_, [sampler, &store = state_.GetRowStore()] { return sampler->ReadStore(store); },
+      lifetime_.Guard(
+          [this, sampler, send_reply = std::move(send_reply)](const Status& status) mutable {
+            if (!status.IsOk()) return send_reply(status);
+            send_reply(Encode(sampler->BuildReply(overlay_)));
+          }));
 }
 
 void CommandHandler::FinishSample() {

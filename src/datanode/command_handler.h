@@ -32,6 +32,7 @@ class CommandHandler {
   void Run(const EstimateStorageSize& command, ReplySender send_reply);
   void Run(const SampleHotKeys& command, ReplySender send_reply);
   void Run(const SampleBucketLoad& command, ReplySender send_reply);
+  void Run(const SampleRows& command, ReplySender send_reply);
   void FinishSample();
 
   EventLoop& loop_;

@@ -22,6 +22,19 @@ void ChangeSample::DescribeWrite(std::string_view key, std::optional<std::string
   writes_.back().size = value ? key.size() + value->size() : 0;
 }
 
+std::vector<std::string_view> ChangeSample::ListKeys() const {
+  std::vector<std::string_view> keys;
+  for (const Write& write : writes_) {
+    if (write.size > 0) keys.push_back(write.key);
+  }
+  return keys;
+}
+
+double ChangeSample::GetScale() const {
+  return writes_.empty() ? 0
+                         : static_cast<double>(write_count_) / static_cast<double>(writes_.size());
+}
+
 Result<uint64_t> ChangeSample::AdjustCount(
     uint64_t entry_count, absl::FunctionRef<Result<bool>(std::string_view key)> has_key) const {
   int64_t added_count = 0;
@@ -45,9 +58,7 @@ Result<uint64_t> ChangeSample::AdjustSize(
 }
 
 uint64_t ChangeSample::AddScaled(uint64_t total, int64_t sampled_increase) const {
-  if (writes_.empty()) return total;
-  const double scale = static_cast<double>(write_count_) / static_cast<double>(writes_.size());
-  const double increase = std::round(static_cast<double>(sampled_increase) * scale);
+  const double increase = std::round(static_cast<double>(sampled_increase) * GetScale());
   return static_cast<uint64_t>(std::max(static_cast<double>(total) + increase, 0.0));
 }
 

@@ -21,6 +21,11 @@ class ChangeSample {
   bool CountWrite();
   void DescribeWrite(std::string_view key, std::optional<std::string_view> value);
 
+  // Returns the keys of the sampled writes that store a value.
+  std::vector<std::string_view> ListKeys() const;
+  // The number of writes that each sampled one represents.
+  double GetScale() const;
+
   // Returns the lower level's `entry_count` after all counted writes.
   Result<uint64_t> AdjustCount(uint64_t entry_count,
                                absl::FunctionRef<Result<bool>(std::string_view key)> has_key) const;

@@ -402,6 +402,17 @@ Status RowStore::ScanCommitted(KeyRange& range, VersionVisitor visitor) const {
                      });
 }
 
+Status RowStore::ScanStoredRows(const KeyRange& range, size_t max_key_count,
+                                ScanVisitor visitor) const {
+  size_t key_count = 0;
+  return store_.Scan(Keyspace::kRows, range, ReadMode::kSequential,
+                     [&](std::string_view key, std::string_view bytes) {
+                       const RowVersion version = StoredRow(bytes).Resolve(bulk_loads_);
+                       return (!version.value || visitor(key, *version.value)) &&
+                              ++key_count < max_key_count;
+                     });
+}
+
 Status RowStore::ScanUndecided(
     TransactionId transaction_id, KeyRange& range,
     absl::FunctionRef<void(std::string_view key, const RowVersion&)> visitor) const {

@@ -92,6 +92,9 @@ class RowStore {
       TransactionId transaction_id, KeyRange& range,
       absl::FunctionRef<void(std::string_view key, const RowVersion&)> visitor) const;
 
+  // Visits the rows, committed or spilled, among the first `max_key_count` keys. It blocks.
+  Status ScanStoredRows(const KeyRange& range, size_t max_key_count, ScanVisitor visitor) const;
+
   uint64_t EstimateTotalRowCount() const { return store_.EstimateKeyCount(Keyspace::kRows); }
   uint64_t EstimateSupersededRowCount() const {
     return store_.EstimateKeyCount(Keyspace::kHistory);

@@ -58,7 +58,25 @@ struct SampleBucketLoad {
   SNAPSHARD_ADDED_IN(6)
 };
 
-using GroupCommand =
-    std::variant<EraseDeletedValues, EstimateStorageSize, SampleHotKeys, SampleBucketLoad>;
+// Adjacent rows of a table, in their stored encoding.
+struct SampledBlock {
+  double row_weight = 0;  // The number of the table's rows that each of them represents.
+  std::vector<std::string> rows;
+  SNAPSHARD_FIELDS(row_weight, rows)
+};
+
+// Reads about `row_count` rows that are spread evenly over some storages, for the planner. They
+// belong to no snapshot.
+struct SampleRows {
+  using Reply = std::vector<SampledBlock>;
+
+  std::vector<StorageId> storage_ids;
+  uint32_t row_count = 0;
+  SNAPSHARD_FIELDS(storage_ids, row_count)
+  SNAPSHARD_ADDED_IN(6)
+};
+
+using GroupCommand = std::variant<EraseDeletedValues, EstimateStorageSize, SampleHotKeys,
+                                  SampleBucketLoad, SampleRows>;
 
 }  // namespace snapshard

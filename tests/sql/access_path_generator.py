@@ -5,6 +5,7 @@ import random
 from case_file import Case
 
 ROW_COUNT = 300
+SAMPLED_ROW_COUNT = 20000  # Their sample lasts for over 20 s.
 TEXTS = ["", "a", "ab", "abc", "a%", "a_c", "a\\", "b", "é", "éa", "\U0010ffff", "a\U0010ffffb"]
 PATTERNS = ["a%", "ab_", "%b", "_", "", "a", "a\\%", "a\\_%", "a\\\\", "é%", "\U0010ffff%", None]
 COLUMNS = ["owner", "size", "amount", "label"]
@@ -40,8 +41,19 @@ class AccessPathGenerator:
             keys = ", ".join(map("".join, zip(columns, directions)))
             is_unique = "id" in columns and not is_partitioned
             yield f"CREATE {'UNIQUE' if is_unique else ''} INDEX ON entries ({keys})"
+        yield "CREATE INDEX by_expression ON entries ((id % 7 - size), owner)"
+        yield "CREATE INDEX partial_index ON entries (id) WHERE id / 50 = 2"
+        yield "CREATE INDEX ON entries (id)"
+
+    @staticmethod
+    def generate_unrelated_rows():
+        """Their statistics say that every condition is selective."""
+        return ("INSERT INTO entries SELECT g, -g, g + 4, 'c' || g, g + 1000 "
+                f"FROM generate_series(1, {SAMPLED_ROW_COUNT}) g")
+
+    def generate_rows(self):
         rows = (", ".join([*map(self.generate_value, COLUMNS), str(n)]) for n in range(ROW_COUNT))
-        yield f"INSERT INTO entries VALUES ({'), ('.join(rows)})"
+        return f"INSERT INTO entries VALUES ({'), ('.join(rows)})"
 
     def generate_list(self, columns):
         # Two of the longest lists have more combinations than a scan looks up.
@@ -53,6 +65,7 @@ class AccessPathGenerator:
         low, high = sorted([self.generate_value(column), self.generate_value(column)])
         return self.random.choice([
             f"{column} IS NULL",
+            f"{column} IS NOT NULL",
             f"{column} = {low}",
             f"{column} BETWEEN {low} AND {high}",
             f"{column} {self.random.choice(['<', '>='])} {low}",
@@ -77,10 +90,59 @@ class AccessPathGenerator:
         return (f"ORDER BY {', '.join(keys)}, id DESC "
                 f"LIMIT {self.random.choice([0, 1, 7, 60])} OFFSET {self.random.choice([0, 0, 9])}")
 
+    def generate_parameter(self, column):
+        value = self.generate_value(column)
+        return None if value == "NULL" else value.strip("'")
+
+    def generate_page(self, condition):
+        """Returns a query whose LIMIT or row number can end its scan."""
+        index = self.random.randrange(len(self.indexes))
+        first = self.indexes[index][0]
+        second = self.random.choice([column for column in COLUMNS if column != first])
+        key = first + self.random.choice([self.directions[index][0], *DIRECTIONS])
+        count = self.random.choice([0, 1, 4, 30])
+        limit = f"LIMIT {count} OFFSET {self.random.choice([0, 0, 2])}"
+        rows = f"FROM entries WHERE ({condition})"
+        function = self.random.choice(["row_number()", "rank()", "dense_rank()"])
+        window = f"(ORDER BY {key}{', id' if function == 'row_number()' else ''})"
+        other_call = self.random.choice([
+            f"count(size) OVER {window}", "count(*) OVER ()", f"max(id) OVER (ORDER BY {key})",
+            f"sum(id) OVER (ORDER BY {key}, id ROWS 2 PRECEDING)",
+            f"lead(id) OVER (ORDER BY {key}, id)"])
+        return self.random.choice([
+            f"SELECT {first}, count(*), sum(id) {rows} GROUP BY 1 ORDER BY {key} {limit}",
+            f"SELECT {first}, {second}, count(DISTINCT id % 9) {rows} GROUP BY 2, 1 "
+            f"HAVING min(id) > 9 ORDER BY {key}, 2 DESC {limit}",
+            f"SELECT {first}, {second}, array_agg(id ORDER BY id) {rows} GROUP BY 1, 2 "
+            f"ORDER BY {key}, 3 {limit}",
+            f"SELECT DISTINCT {first}, {second} {rows} ORDER BY {key}, 2 {limit}",
+            f"SELECT DISTINCT ON ({first}) * {rows} ORDER BY {key}, id DESC {limit}",
+            f"SELECT {first}, id % 5 {rows} UNION {self.random.choice(['', 'ALL'])} "
+            f"SELECT {first}, size FROM entries ORDER BY {key}, 2 {limit}",
+            f"SELECT * FROM (SELECT id, {function} OVER {window} AS n, {other_call} {rows}) r "
+            f"WHERE n {self.random.choice(['<', '<=', '='])} {count}",
+            f"SELECT id, {other_call} {rows} ORDER BY {key}, id {limit}",
+            f"SELECT id {rows} ORDER BY id % 7 - size, id {limit}",
+            f"SELECT a.{first}, count(b.id) FROM (SELECT * {rows}) a "
+            f"LEFT JOIN entries b ON b.id = a.id + a.size GROUP BY 1 ORDER BY {key} {limit}",
+            f"SELECT a.{first}, a.id, b.id FROM (SELECT * {rows}) a "
+            f"JOIN entries b ON b.id = a.id + a.size ORDER BY {key}, 3, 2 {limit}",
+            f"SELECT id {rows} AND {self.random.choice(['', 'NOT'])} EXISTS ("
+            "SELECT FROM entries b WHERE b.id = entries.id + entries.owner AND NOT EXISTS ("
+            "SELECT FROM entries c WHERE c.id = entries.id * entries.size))",
+        ])
+
     def generate_case(self):
         parameters = None
         choice = self.random.random()
-        if choice < 0.15:
+        if choice < 0.05:
+            condition = "id / 50 = $1"
+            parameters = [self.random.choice(["1", "2", "2", None])]
+        elif choice < 0.1:
+            condition = "($1::int IS NULL OR id = $1) AND label = coalesce($2, label)"
+            parameters = [self.random.choice([None, self.generate_parameter(column)])
+                          for column in ("id", "label")]
+        elif choice < 0.2:
             condition = self.random.choice(["label LIKE $1", "label LIKE $1 AND id % 3 > 0"])
             parameters = [self.random.choice(PATTERNS)]
         elif choice < 0.4:
@@ -98,4 +160,8 @@ class AccessPathGenerator:
             f"LEFT JOIN entries ON size = n AND ({condition})",
             f"UPDATE entries SET size = (size + 1) % 6 WHERE {condition} RETURNING id",
         ])
+        if self.random.random() < 0.5:
+            if parameters is None and self.random.random() < 0.5:
+                condition = "true"
+            statement = self.generate_page(condition)
         return Case("", statement, parameters=parameters)

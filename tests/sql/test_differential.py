@@ -12,7 +12,7 @@ from case_file import Case, read_cases
 from differential import compare_sessions, execute_case
 from foreign_key_generator import ForeignKeyGenerator
 from query_generator import QueryGenerator
-from support.cluster import run_cluster
+from support.cluster import run_cluster, wait_until
 
 CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 TOPOLOGIES = [
@@ -34,8 +34,15 @@ ACCESS_PATH_PATTERNS = {
     "IS NULL": r"Index Scan.* IS NULL",
     "several lists": r"Index Scan.*ANY.*ANY",
     "ranges of an OR": r"(?s)Append.*Index Scan[^=\n]*[<>]",
-    "LIKE with a parameter": r"Index Scan.*pattern bound",
     "order prefix": r"Incremental Sort",
+    "order by an expression": r"using by_expression",
+}
+SAMPLED_PATH_PATTERNS = {
+    "LIKE with a parameter": r"Index Scan.*pattern bound",
+    "IS NOT NULL": r"Index Scan.* IS NOT NULL",
+    "partial index for a parameter": r"using partial_index",
+    "optional filter": r"Index Scan.*: (id = \$1|label = \$2)",
+    "page of groups": r"(?s)Limit.*Sorted Aggregate: count\(\*\), sum\(id\).*Index Scan",
 }
 
 
@@ -112,25 +119,41 @@ def read_plan(connection, case):
     return "".join(f"{result.get_value(row, 0).decode()}\n" for row in range(result.ntuples))
 
 
-@pytest.mark.parametrize("group_count, layout", [
-    pytest.param(group_count, layout, marks=create_group_marker(group_count))
-    for group_count, layout in [(1, "hashed"), (3, "hashed"), (3, "replicated"), (3, "parallel")]
+@pytest.mark.parametrize("group_count, layout, statistics", [
+    pytest.param(group_count, *options, marks=create_group_marker(group_count))
+    for group_count, *options in [(1, "hashed", "missing"), (3, "hashed", "missing"),
+                                  (3, "replicated", "missing"), (3, "parallel", "current"),
+                                  (1, "hashed", "wrong"), (3, "hashed", "wrong")]
 ])
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_access_paths(seed, group_count, layout, get_cluster_url, reference_url):
+def test_random_access_paths(seed, group_count, layout, statistics, get_cluster_url, reference_url):
+    """The table is too small for statistics, except in the layout "parallel".
+
+    Wrong statistics describe other rows, which are deleted once they have been sampled.
+    """
     generator = AccessPathGenerator(f"{seed} {group_count} {layout}")
-    used_paths = set()
     with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+
+        def run_setup(*statements):
+            for statement in statements:
+                assert comparison.run_case(Case("setup", statement)).sqlstate is None
+
         is_partitioned = seed % 2 == 1 and layout != "replicated"
-        for statement in generator.generate_setup(is_partitioned):
-            assert comparison.run_case(Case("setup", statement)).sqlstate is None
-        for _ in range(ACCESS_PATH_STATEMENT_COUNT):
-            case = generator.generate_case()
+        run_setup(*generator.generate_setup(is_partitioned), generator.generate_rows())
+        cases = [generator.generate_case() for _ in range(ACCESS_PATH_STATEMENT_COUNT)]
+        patterns = dict(ACCESS_PATH_PATTERNS)
+        if statistics == "wrong":
+            run_setup("DELETE FROM entries", generator.generate_unrelated_rows())
+            wait_until(lambda: "estimated rows" in read_plan(comparison.connection, cases[0]))
+            patterns.update(SAMPLED_PATH_PATTERNS)
+        plans = [read_plan(comparison.connection, case) for case in cases]
+        if statistics == "wrong":
+            run_setup("DELETE FROM entries", generator.generate_rows())
+        for case in cases:
             assert comparison.run_case(case).sqlstate is None, case.statement
-            plan = read_plan(comparison.connection, case)
-            used_paths.update(name for name, pattern in ACCESS_PATH_PATTERNS.items()
-                              if re.search(pattern, plan))
-    assert used_paths == set(ACCESS_PATH_PATTERNS)
+    unused_paths = {name for name, pattern in patterns.items()
+                    if not any(re.search(pattern, plan) for plan in plans)}
+    assert not unused_paths
 
 
 def execute_and_roll_back(connection, statement):

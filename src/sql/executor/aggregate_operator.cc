@@ -72,7 +72,10 @@ class SortedAggregateOperator final : public AggregateOperator {
     batch.Reset(GetColumnCount());
     if (!has_group_ && operation_.keys.empty()) StartGroup({});
     do {
-      if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
+      if (input_.NeedsFetch()) {
+        CO_RETURN_IF_ERROR(co_await input_.Fetch(
+            input_hint_.Grow(operation_.keys.empty() ? kBatchRowCount : 4 * row_count_hint)));
+      }
       CO_RETURN_IF_ERROR(ReadGroupRows());
       if (has_group_ && !input_.NeedsFetch()) CO_RETURN_IF_ERROR(FinishGroup(batch));
       is_finished_ = input_.IsAtEnd() && !has_group_;
@@ -169,6 +172,7 @@ class SortedAggregateOperator final : public AggregateOperator {
     return EmitGroup(key_, accumulators_, batch);
   }
 
+  GrowingHint input_hint_;
   bool has_group_ = false;
   Row key_;
   std::vector<AccumulatorPtr> accumulators_;

@@ -17,7 +17,7 @@ struct InitialStep {
   PhysicalNode node;
   // Receives the only value of an uncorrelated subquery.
   std::optional<uint32_t> parameter;
-  // Otherwise, receives the rows of a WITH query that modifies a table, or of a trial.
+  // Otherwise, receives the rows of a WITH query that modifies a table.
   uint32_t buffer = 0;
   // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded error of
   // its evaluation, which the expressions that read `parameter` then raise.
@@ -84,11 +84,11 @@ struct ExecutablePlan {
   bool has_limited_lock_input = false;  // The input of a locking clause ends at a LIMIT.
   bool reads_system_tables = false;
   bool returns_rows = true;
+  bool depends_on_statistics = false;  // They, or the values of parameters, can give a better plan.
   // Each row passes all operators on the coordinator before the next one starts.
   bool runs_row_by_row = false;
   std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
-  // If it is set, it runs instead when an initial step yields NULL, or exceeds a
-  // Scan::max_entry_count. Those steps have no effects.
+  // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
   std::shared_ptr<const ExecutablePlan> fallback;
 };
 

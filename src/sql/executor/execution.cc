@@ -217,8 +217,6 @@ class StatementExecution final : public Execution, private CallingStatement {
       may_drop_error_ = step.error_parameter.has_value();
       const Status status = co_await CollectRows(step.node, rows);
       const bool may_drop_error = std::exchange(may_drop_error_, false);
-      if (plan_->fallback && status.HasCode(sql_state::kCardinalityViolation))
-        co_return co_await SwitchToFallback();
       if (!status.IsOk()) {
         const Error& error = status.GetError();
         if (!may_drop_error || !IsEvaluationError(error)) co_return status;

@@ -131,6 +131,8 @@ class NodeDescriber : NodeFormatter {
                       bound == &scan.lower ? '>' : '<', bound->is_inclusive ? "=" : "",
                       bound->values.size() > 1 ? "(" + values + ")" : values));
     }
+    if (scan.excludes_null)
+      conditions.push_back(FormatKey(scan, scan.prefix.size(), 1) + " IS NOT NULL");
     const std::string_view direction = scan.is_reverse ? " Backward" : "";
     if (scan.index == nullptr || (scan.index->is_clustered && conditions.empty())) {
       return fmt::format("Table Scan{} on {}", direction, scan.table->name);
@@ -372,6 +374,8 @@ class PlanPrinter {
                                        : apply != nullptr ? &apply->call
                                                           : nullptr;
     if (call != nullptr && call->has_increment_plan) line += " (increment)";
+    if (const float row_count = node.GetEstimatedRowCount(); row_count >= 0)
+      line += fmt::format(" (estimated rows={:.0f})", std::max(row_count, 1.0F));
     if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
     lines.push_back(std::move(line));
     if (std::holds_alternative<Parallel>(node.operation)) return AddStages(node, depth + 1);

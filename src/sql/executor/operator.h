@@ -147,6 +147,18 @@ class RowReader {
   size_t index_ = 0;
 };
 
+// The hint for the input of an operator that needs an unknown number of input rows for its result.
+class GrowingHint {
+ public:
+  // Returns at least `needed_row_count`, and twice the previous result, up to a batch.
+  size_t Grow(size_t needed_row_count) {
+    return row_count_ = std::min(kBatchRowCount, std::max(needed_row_count, 2 * row_count_));
+  }
+
+ private:
+  size_t row_count_ = 0;
+};
+
 // Returns an operator that yields the next `max_row_count` rows of `reader`, which outlives it.
 OperatorPtr CreateReaderOperator(RowReader& reader, size_t column_count,
                                  uint64_t max_row_count = UINT64_MAX);

@@ -122,7 +122,7 @@ struct Scan {
   std::vector<ExpressionPtr> further_arrays;
   // Bit i: further_arrays[i] has one element for each of that array, and combines only with it.
   uint32_t parallel_array_mask = 0;
-  uint32_t max_entry_count = 0;  // Unless it is 0, a scan that finds more fails with 21000.
+  bool excludes_null = false;  // From the key column that follows the prefix, as any bound does.
 
   // For EXPLAIN, and not encoded.
   std::shared_ptr<const TableDefinition> table;
@@ -137,13 +137,13 @@ struct Scan {
   // Whether it looks up a value. A NULL does not count, because most rows can have it.
   bool HasLookupKey() const { return std::ssize(prefix) > std::popcount(null_mask); }
   bool HasKeyCondition() const {
-    return !prefix.empty() || !lower.values.empty() || !upper.values.empty();
+    return !prefix.empty() || !lower.values.empty() || !upper.values.empty() || excludes_null;
   }
 
   SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key,
                    is_point, is_reverse, fetches_rows, is_repeated, columns, yields_key, task_range)
   SNAPSHARD_ADDED_FIELDS(AddedIn<6>(null_mask), AddedIn<6>(further_arrays),
-                         AddedIn<6>(parallel_array_mask), AddedIn<6>(max_entry_count))
+                         AddedIn<6>(parallel_array_mask), AddedIn<6>(excludes_null))
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.
@@ -217,8 +217,8 @@ struct Window {
 struct Sort {
   std::vector<OrderedPosition> keys;
   std::optional<RowLimit> limit;
-  // The input is in the order of this many `keys`. Past the `limit`, it is read only until they
-  // change.
+  // The input is in the order of this many `keys`. Past the `limit`, or without one past the rows
+  // that the consumer asks for, it is read only until they change.
   uint32_t presorted_key_count = 0;
   SNAPSHARD_FIELDS(keys, limit)
   SNAPSHARD_ADDED_FIELDS(AddedIn<6>(presorted_key_count))
@@ -561,6 +561,16 @@ struct PhysicalNode {
   Operation operation;
   std::vector<PhysicalNode> children;
   std::vector<ColumnId> columns;  // Of the output. Operators use only their number.
+  // Not encoded. Over all groups, for one run. Negative if it is unknown.
+  float estimated_row_count = -1;
+
+  // Also finds the estimate below a node that keeps the number of rows.
+  float GetEstimatedRowCount() const {
+    const bool keeps_row_count = std::holds_alternative<physical::Remote>(operation) ||
+                                 std::holds_alternative<physical::Project>(operation);
+    return keeps_row_count && estimated_row_count < 0 ? children[0].GetEstimatedRowCount()
+                                                      : estimated_row_count;
+  }
 
   SNAPSHARD_FIELDS(operation, children, columns)
 };

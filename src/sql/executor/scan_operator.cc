@@ -102,7 +102,8 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   Result<bool> EncodeBounds() {
     if (!operation_.task_range.empty()) return EvaluateTaskRange();
     if (operation_.lower.values.empty() && operation_.upper.values.empty()) {
-      end_suffix_ = kKeyUpperBound;
+      if (operation_.excludes_null) begin_suffix_ = kFirstValueByte;
+      end_suffix_ = operation_.excludes_null ? kNullLastByte : kKeyUpperBound;
       return true;
     }
     const bool is_descending = operation_.key_orders[operation_.prefix.size()].is_descending;
@@ -169,12 +170,6 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     }
     CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> entries,
                         co_await reader.ReadRows(max_row_count));
-    entry_count_ += entries.size();
-    if (operation_.max_entry_count != 0 && entry_count_ > operation_.max_entry_count) {
-      co_return MakeError(sql_state::kCardinalityViolation,
-                          "a scan has exceeded its limit of {} entries",
-                          operation_.max_entry_count);
-    }
     if (entries.empty()) {
       is_range_started_ = false;
       ++next_prefix_;
@@ -219,7 +214,6 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   MemoryCharge memory_charge_;
   std::string tail_;
   std::string prefix_;
-  size_t entry_count_ = 0;  // Of the ranges.
   size_t prefix_count_ = 0;
   size_t next_prefix_ = 0;
   std::string begin_suffix_;

@@ -40,10 +40,9 @@ class SortOperator final : public Operator {
 // Passes on the first `row_count` rows of a sorted input, and those that equal the last in `keys`.
 class SortedPrefixOperator final : public Operator {
  public:
-  SortedPrefixOperator(const physical::Sort& sort, uint64_t row_count, OperatorSetup& setup)
-      : input_(setup.TakeInput(), setup.state),
-        column_count_(setup.GetColumnCount()),
-        remaining_row_count_(row_count) {
+  SortedPrefixOperator(const physical::Sort& sort, uint64_t row_count, RowReader& input,
+                       size_t column_count)
+      : input_(input), column_count_(column_count), remaining_row_count_(row_count) {
     for (const OrderedPosition& key : sort.keys | std::views::take(sort.presorted_key_count))
       keys_.push_back(key.position);
   }
@@ -52,30 +51,58 @@ class SortedPrefixOperator final : public Operator {
     batch.Reset(column_count_);
     if (input_.NeedsFetch()) {
       const size_t needed_row_count = std::min<uint64_t>(remaining_row_count_, kBatchRowCount) + 1;
-      input_hint_ = std::min(kBatchRowCount, std::max(needed_row_count, 2 * input_hint_));
-      CO_RETURN_IF_ERROR(co_await input_.Fetch(input_hint_));
+      CO_RETURN_IF_ERROR(co_await input_.Fetch(input_hint_.Grow(needed_row_count)));
     }
     while (input_.HasRow()) {
-      const std::span<Value> row = input_.TakeRow();
+      const std::span<Value> row = input_.GetRow();
       if (remaining_row_count_ > 0) {
         if (--remaining_row_count_ == 0) last_row_.assign(row.begin(), row.end());
       } else if (last_row_.empty() || CompareKeys(row, keys_, last_row_, keys_) != 0) {
         is_finished_ = true;
         co_return {};
       }
-      batch.MoveRow(row);
+      batch.MoveRow(input_.TakeRow());
     }
     is_finished_ = input_.IsAtEnd();
     co_return {};
   }
 
  private:
-  RowReader input_;
+  RowReader& input_;
   size_t column_count_;
   std::vector<Position> keys_;
   uint64_t remaining_row_count_;
-  size_t input_hint_ = 0;
+  GrowingHint input_hint_;
   Row last_row_;
+};
+
+// Sorts one prefix of its input after another. With a limit, the first one has all needed rows.
+class IncrementalSortOperator final : public ReadingOperator<physical::Sort> {
+ public:
+  IncrementalSortOperator(const physical::Sort& operation, OperatorSetup& setup,
+                          uint64_t max_row_count)
+      : ReadingOperator(operation, setup), max_row_count_(max_row_count) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    const bool has_limit = max_row_count_ != UINT64_MAX;
+    if (!prefix_) {
+      const uint64_t row_count = has_limit ? max_row_count_ : prefix_size_.Grow(row_count_hint);
+      prefix_ = CreateSortOperator(
+          Sorter(operation_.keys, state_.memory_budget_bytes, max_row_count_),
+          std::make_unique<SortedPrefixOperator>(operation_, row_count, input_, GetColumnCount()),
+          GetColumnCount(), state_);
+    }
+    CO_RETURN_IF_ERROR(co_await prefix_->Produce(batch, row_count_hint));
+    if (!prefix_->IsFinished()) co_return {};
+    prefix_.reset();
+    is_finished_ = has_limit || input_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  uint64_t max_row_count_;
+  GrowingHint prefix_size_;
+  OperatorPtr prefix_;
 };
 
 // Streams through a hash table. Once that is full, the rows with other keys are numbered, sorted by
@@ -89,7 +116,7 @@ class DistinctOperator final : public ReadingOperator<physical::Distinct> {
     batch.Reset(GetColumnCount());
     if (!input_.IsAtEnd()) {
       if (input_.NeedsFetch())
-        CO_RETURN_IF_ERROR(co_await input_.Fetch(GetInputHint(row_count_hint)));
+        CO_RETURN_IF_ERROR(co_await input_.Fetch(input_hint_.Grow(row_count_hint)));
       while (input_.HasRow()) CO_RETURN_IF_ERROR(AddRow(input_.TakeRow(), batch));
       is_finished_ = input_.IsAtEnd() && !by_key_;
       if (input_.IsAtEnd() && by_key_) CO_RETURN_IF_ERROR(by_key_->Sort());
@@ -105,11 +132,6 @@ class DistinctOperator final : public ReadingOperator<physical::Distinct> {
   }
 
  private:
-  size_t GetInputHint(size_t row_count_hint) {
-    input_hint_ = std::min(kBatchRowCount, std::max(row_count_hint, 2 * input_hint_));
-    return input_hint_;
-  }
-
   Status AddRow(std::span<Value> row, RowBatch& batch) {
     if (operation_.is_partial && seen_keys_.GetMemorySize() > state_.GetPartialTableBudget())
       seen_keys_ = KeySet(operation_.keys);
@@ -142,7 +164,7 @@ class DistinctOperator final : public ReadingOperator<physical::Distinct> {
   }
 
   KeySet seen_keys_;
-  size_t input_hint_ = 0;
+  GrowingHint input_hint_;
   std::optional<Sorter> by_key_;
   std::optional<Sorter> by_number_;
   int64_t spilled_row_count_ = 0;
@@ -164,11 +186,10 @@ OperatorPtr MakeOperator(const physical::Sort& operation, OperatorSetup& setup) 
     const Result<EvaluatedLimit> limit = EvaluateLimit(*operation.limit, setup.state.context);
     if (limit.IsOk()) max_row_count = limit->GetEnd();
   }
-  OperatorPtr input = operation.presorted_key_count == 0
-                          ? setup.TakeInput()
-                          : std::make_unique<SortedPrefixOperator>(operation, max_row_count, setup);
+  if (operation.presorted_key_count > 0)
+    return std::make_unique<IncrementalSortOperator>(operation, setup, max_row_count);
   return CreateSortOperator(Sorter(operation.keys, setup.state.memory_budget_bytes, max_row_count),
-                            std::move(input), setup.GetColumnCount(), setup.state);
+                            setup.TakeInput(), setup.GetColumnCount(), setup.state);
 }
 
 OperatorPtr MakeOperator(const physical::Distinct& operation, OperatorSetup& setup) {

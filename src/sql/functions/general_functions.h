@@ -14,7 +14,7 @@ inline constexpr std::string_view kRethrowErrorFunctionName = "(rethrow error)";
 // Rounds the elements of a numeric or float array, and omits those that are NULL or exceed bigint.
 inline constexpr std::string_view kIntegerKeysFunctionName = "(integer keys)";
 // (pattern, is_upper): an inclusive lower or exclusive upper bound of the matches of a LIKE
-// pattern. If there is no upper bound, it fails with 21000, so that a trial gives up.
+// pattern. If there is no upper bound, it fails with 21000.
 inline constexpr std::string_view kPatternBoundFunctionName = "(pattern bound)";
 // (left, right): whether two arrays of equal lengths first differ at an odd 0-based index.
 inline constexpr std::string_view kDiffersAtOddIndexFunctionName = "(differs at odd index)";

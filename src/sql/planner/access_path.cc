@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "common/cluster_version.h"
-#include "sql/expression/evaluator.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/late_evaluation.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 namespace {
@@ -30,6 +30,20 @@ constexpr double kMinGuessedRowCount = 10;
 constexpr double kRowFetchCost = 4;
 constexpr double kBroadcastCost = 50;
 
+// These apply with statistics, and are in scanned rows.
+constexpr double kGroupSeekCost = 16;
+// The fetch of a row through an index costs more once a group's part of the table exceeds its
+// cache.
+constexpr double kCachedFetchCost = 8;
+constexpr double kMaxFetchCost = 200;
+constexpr double kCachedTableSizeBytes = 128 << 20;
+// The matches of a filter can cluster at the end of a range, so a scan under a LIMIT is charged
+// this share of its range too.
+constexpr double kLateMatchRisk = 0.001;
+constexpr double kMinRisklessSelectivity = 0.9;
+// A look-up of an unknown value costs at most this share of a table scan: the value can be rare.
+constexpr double kMaxUnknownKeyCostShare = 0.04;
+
 class PathBuilder {
  public:
   PathBuilder(const TableReference& source, const Conjuncts& conjuncts,
@@ -38,21 +52,26 @@ class PathBuilder {
         table_(*source.table),
         conjuncts_(conjuncts),
         preference_(preference),
-        is_trial_(analysis.IsTrial()),
+        analysis_(analysis),
+        statistics_(analysis.GetStatistics()),
         conditions_(FindKeyConditions(conjuncts, {source.columns.begin(), source.columns.end()},
                                       analysis)) {}
 
-  // `index` is null for a table without a clustered index. `row_count` is that of the table.
-  std::optional<AccessPath> BuildPath(const IndexDefinition* index, double row_count) {
+  // `index` is null for a table without a clustered index. The estimate follows from `sample`, or
+  // if that is null from `row_count`, which is that of the table.
+  std::optional<AccessPath> BuildPath(const IndexDefinition* index, double row_count,
+                                      const TableSample* sample = nullptr) {
     AccessPath path{
         .scan = {.storage_id = table_.storage_id, .table = source_.table, .index = index}};
+    used_conditions_.clear();
     is_consumed_.assign(conjuncts_.size(), false);
     keys_.clear();
     if (index != nullptr) {
       if (index->predicate) {
-        const ExpressionPtr predicate =
-            FoldConstants(BindToColumns(index->GetQueryPredicate(), source_.columns));
-        if (!ImpliesPredicate(conjuncts_, predicate)) return std::nullopt;
+        const ExpressionPtr predicate = BindIndexExpression(index->GetQueryPredicate(), source_);
+        if (!ImpliesPredicate(conjuncts_, predicate) &&
+            (statistics_ == nullptr || !statistics_->ImpliesWithParameters(conjuncts_, predicate)))
+          return std::nullopt;
         row_count *= kPartialIndexSelectivity;
       }
       row_count = ApplyIndex(*index, row_count, path);
@@ -62,7 +81,7 @@ class PathBuilder {
     }
     for (const KeyCondition& condition : conditions_) {
       const std::optional<ColumnId> column = GetColumn(condition.keys[0]);
-      if (column && (IsEquality(condition, false) || condition.is_null))
+      if (column && condition.comparison == Comparison::kEqual && !condition.is_array)
         path.constant_columns.insert(*column);
     }
     const bool is_global = index != nullptr && index->is_global;
@@ -74,9 +93,13 @@ class PathBuilder {
         ChooseDirection(*index, GetOrderPrefix(path.constant_columns), path);
     if (table_.IsPartitioned()) AddPartitions(is_ordered || has_order_prefix, path);
 
+    if (sample != nullptr) {
+      EstimateFromSample(*sample, is_ordered, has_order_prefix, path);
+      return path;
+    }
     path.estimate.row_count = ApplySelectivity(row_count, path.remaining_conjuncts);
     double scanned_count = row_count;
-    if ((is_ordered && preference_.has_limit) || (has_order_prefix && is_trial_)) {
+    if ((is_ordered && preference_.has_limit) || has_order_prefix) {
       scanned_count = std::max(row_count * (is_ordered ? kLimitFraction : kOrderPrefixFraction),
                                std::min(row_count, kMinGuessedRowCount));
     }
@@ -87,6 +110,58 @@ class PathBuilder {
   }
 
  private:
+  void EstimateFromSample(const TableSample& sample, bool is_ordered, bool has_order_prefix,
+                          AccessPath& path) {
+    const physical::Scan& scan = path.scan;
+    const double row_count = std::max(sample.GetRowCount(), 1.0);
+    if (!result_fraction_) {
+      result_fraction_ =
+          statistics_
+              ->EstimateConjuncts(conjuncts_, {source_.columns.begin(), source_.columns.end()})
+              .fraction;
+    }
+    Selectivity range = statistics_->EstimateConditions(used_conditions_);
+    if (scan.index != nullptr && scan.index->predicate)
+      range.fraction *= statistics_->EstimatePredicate(source_, *scan.index);
+    path.estimate.row_count = row_count * *result_fraction_;
+    path.range_row_count = std::max({row_count * range.fraction, path.estimate.row_count, 1.0});
+    if (scan.is_point && !scan.array_index) {
+      path.range_row_count = 1;
+      path.estimate.row_count = std::min(path.estimate.row_count, 1.0);
+    }
+
+    const double group_count = table_.IsReplicated() ? 1 : statistics_->GetOptions().group_count;
+    const double asked_group_count = path.route.kind == RouteKind::kAllGroups ? group_count : 1;
+    const double fetch_cost = scan.index == nullptr || scan.index->is_clustered
+                                  ? 1
+                                  : std::clamp(kCachedFetchCost * sample.GetTableSize() /
+                                                   group_count / kCachedTableSizeBytes,
+                                               kCachedFetchCost, kMaxFetchCost);
+    double cost = path.range_row_count * fetch_cost;
+    if (range.has_unknown_value && fetch_cost > 1) {
+      cost = std::min(cost, scan.HasLookupKey() ? row_count * kMaxUnknownKeyCostShare
+                                                : path.range_row_count * kRowFetchCost);
+    }
+    // A small table can grow before its next sample.
+    if (!scan.HasKeyCondition()) cost *= std::max(kMinTableRowCount / row_count, 1.0);
+    if (preference_.has_limit && (is_ordered || has_order_prefix || preference_.order.empty())) {
+      const double kept_share = path.estimate.row_count / path.range_row_count;
+      double scanned_count = preference_.limit_row_count * asked_group_count / kept_share;
+      if (has_order_prefix) {
+        const ColumnId column = GetOrderPrefix(path.constant_columns)[0].column;
+        const auto computed =
+            std::ranges::find(preference_.computed_keys, column, &ComputedColumn::column);
+        const ExpressionPtr key = computed == preference_.computed_keys.end()
+                                      ? analysis_.MakeReference(column)
+                                      : computed->expression;
+        scanned_count += path.range_row_count / statistics_->CountDistinctValues(key).value_or(1);
+      }
+      const double risk = kept_share < kMinRisklessSelectivity ? kLateMatchRisk : 0;
+      cost = std::min(cost, scanned_count * fetch_cost + risk * path.range_row_count);
+    }
+    path.estimate.cost = cost + kGroupSeekCost * (asked_group_count - 1);
+  }
+
   static bool IsEquality(const KeyCondition& condition, bool is_array) {
     return condition.comparison == Comparison::kEqual && condition.is_array == is_array &&
            !condition.is_null;
@@ -102,21 +177,16 @@ class PathBuilder {
     return nullptr;
   }
 
-  const KeyCondition* FindNullTest(const ExpressionPtr& key) const {
+  const KeyCondition* FindNullTest(const ExpressionPtr& key, Comparison comparison) const {
     const auto condition = std::ranges::find_if(conditions_, [&](const KeyCondition& entry) {
-      return entry.is_null && IsSameKey(entry.keys[0], key);
+      return entry.is_null && entry.comparison == comparison && IsSameKey(entry.keys[0], key);
     });
     return condition == conditions_.end() ? nullptr : &*condition;
   }
 
   // Whether the next key of `scan` may be NULL.
-  bool CanLookUpNull(const IndexDefinition& index, const physical::Scan& scan) const {
-    if (scan.HasLookupKey()) return true;
-    if (index.is_global) return false;  // Its route needs a value.
-    const auto next = std::ranges::find(
-        keys_, nullptr, [&](const ExpressionPtr& key) { return FindNullTest(key); });
-    return is_trial_ ||
-           (next != keys_.end() && FindEquality(*next, /*allows_array=*/true) != nullptr);
+  static bool CanLookUpNull(const IndexDefinition& index, const physical::Scan& scan) {
+    return scan.HasLookupKey() || !index.is_global;  // The route needs a value.
   }
 
   // The first preferred key that is not constant.
@@ -158,13 +228,13 @@ class PathBuilder {
     scan.storage_id = index.storage_id;
     scan.fetches_rows = !index.is_clustered && !index.is_global;
     for (const IndexKey& key : index.keys) {
-      keys_.push_back(
-          FoldConstants(BindToColumns(index.GetQueryKey(keys_.size()), source_.columns)));
+      keys_.push_back(BindIndexExpression(index.GetQueryKey(keys_.size()), source_));
       scan.key_orders.push_back(key.order);
     }
     for (const ExpressionPtr& key : keys_) {
       const KeyCondition* condition = FindEquality(key, !scan.array_index);
-      if (condition == nullptr && CanLookUpNull(index, scan)) condition = FindNullTest(key);
+      if (condition == nullptr && CanLookUpNull(index, scan))
+        condition = FindNullTest(key, Comparison::kEqual);
       if (condition == nullptr) break;
       if (condition->is_array) {
         scan.array_index = scan.prefix.size();
@@ -172,6 +242,7 @@ class PathBuilder {
       }
       if (condition->is_null) scan.null_mask |= uint32_t{1} << scan.prefix.size();
       scan.prefix.push_back(condition->values[0]);
+      used_conditions_.push_back(condition);
       if (condition->is_exact) is_consumed_[condition->conjunct_index] = true;
       row_count = condition->is_null ? std::max(row_count * kNullSelectivity, kMinGuessedRowCount)
                                      : std::clamp(row_count / kFirstKeyRowCount,
@@ -193,12 +264,19 @@ class PathBuilder {
       for (const bool is_lower : {true, false}) {
         if (ApplyBound(is_lower, scan)) row_count = std::max(row_count * kBoundSelectivity, 5.0);
       }
+      const KeyCondition* test = FindNullTest(keys_[scan.prefix.size()], Comparison::kNotEqual);
+      if (test != nullptr && scan.lower.values.empty() && scan.upper.values.empty() &&
+          scan.fetches_rows) {
+        scan.excludes_null = true;
+        is_consumed_[test->conjunct_index] = true;
+        used_conditions_.push_back(test);
+      }
     }
     return row_count;
   }
 
   // The arrays that one OR gives for several keys have an element for each of its branches.
-  void AddFurtherArrays(physical::Scan& scan) const {
+  void AddFurtherArrays(physical::Scan& scan) {
     const size_t conjunct_index = array_condition_->conjunct_index;
     for (const ExpressionPtr& key : std::span(keys_).subspan(scan.prefix.size())) {
       const KeyCondition* condition = FindEquality(key, /*allows_array=*/true);
@@ -206,6 +284,7 @@ class PathBuilder {
       if (condition->is_array && condition->conjunct_index == conjunct_index &&
           conjuncts_[conjunct_index]->kind == ExpressionKind::kOr)
         scan.parallel_array_mask |= uint32_t{1} << scan.further_arrays.size();
+      used_conditions_.push_back(condition);
       scan.further_arrays.push_back(condition->is_array ? condition->values[0]
                                                         : MakeKeyArray(condition->values));
     }
@@ -231,8 +310,10 @@ class PathBuilder {
       bound.is_inclusive = condition.comparison == inclusive;
       best = &condition;
     }
-    if (best != nullptr && best->is_exact) is_consumed_[best->conjunct_index] = true;
-    return best != nullptr;
+    if (best == nullptr) return false;
+    if (best->is_exact) is_consumed_[best->conjunct_index] = true;
+    used_conditions_.push_back(best);
+    return true;
   }
 
   // Sets the order of `path`, and returns whether it is `order`.
@@ -252,6 +333,14 @@ class PathBuilder {
     return false;
   }
 
+  // Returns the column of the preferred order that equals an expression of the current index.
+  std::optional<ColumnId> FindComputedKey(size_t key_index) const {
+    for (const ComputedColumn& computed : preference_.computed_keys) {
+      if (IsSameKey(computed.expression, keys_[key_index])) return computed.column;
+    }
+    return std::nullopt;
+  }
+
   Ordering GetIndexOrder(const IndexDefinition& index, const physical::Scan& scan,
                          bool is_reverse) const {
     std::vector<IndexKey> keys = index.keys;
@@ -262,15 +351,17 @@ class PathBuilder {
     Ordering order;
     for (size_t position = 0; position < keys.size(); ++position) {
       const std::optional<ColumnPosition> column = keys[position].GetColumn();
-      if (!column && position < scan.prefix.size() && position != scan.array_index) continue;
-      if (!column) break;
-      OrderedColumn& key = order.emplace_back(
-          source_.columns[*column], SortOrder{keys[position].order.is_descending != is_reverse,
-                                              keys[position].order.is_nulls_first != is_reverse});
+      const std::optional<ColumnId> id =
+          column ? source_.columns[*column] : FindComputedKey(position);
+      if (!id && position < scan.prefix.size() && position != scan.array_index) continue;
+      if (!id) break;
+      OrderedColumn& key =
+          order.emplace_back(*id, SortOrder{keys[position].order.is_descending != is_reverse,
+                                            keys[position].order.is_nulls_first != is_reverse});
       // Without NULLs, the rows satisfy either placement of them.
       const auto preferred =
           std::ranges::find(preference_.order, key.column, &OrderedColumn::column);
-      if (table_.columns[*column].is_not_null && preferred != preference_.order.end()) {
+      if (column && table_.columns[*column].is_not_null && preferred != preference_.order.end()) {
         key.order.is_nulls_first = preferred->order.is_nulls_first;
       }
     }
@@ -281,11 +372,14 @@ class PathBuilder {
   const TableDefinition& table_;
   const Conjuncts& conjuncts_;
   const OrderPreference& preference_;
-  bool is_trial_;
+  StatementAnalysis& analysis_;
+  Statistics* statistics_;
   std::vector<KeyCondition> conditions_;
+  std::optional<double> result_fraction_;  // Of the rows that satisfy all conjuncts.
   // These belong to the path that is being built.
   std::vector<ExpressionPtr> keys_;
   std::vector<bool> is_consumed_;
+  std::vector<const KeyCondition*> used_conditions_;
   const KeyCondition* array_condition_ = nullptr;  // That of Scan::array_index.
 };
 
@@ -300,44 +394,23 @@ bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
          });
 }
 
-}  // namespace
-
-AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
-                            const OrderPreference& preference, StatementAnalysis& analysis,
-                            bool is_branch) {
-  PathBuilder builder(source, conjuncts, preference, analysis);
-  // The choice ignores the measured count, so that a table that has grown since keeps its index.
-  const double guessed_count =
-      source.table->IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
-  AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex(), guessed_count);
-  for (const IndexDefinition& index : source.table->indexes) {
-    if (index.is_clustered || index.state != BuildState::kValid || !index.HasEntries()) continue;
-    std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count);
-    if (!path || (is_branch && !path->scan.HasKeyCondition())) continue;
-    const bool loses_early_stop =
-        preference.has_limit &&
-        !SatisfiesOrder(path->order, path->constant_columns, preference.order);
-    if (path->estimate.cost < best.estimate.cost ||
-        (!loses_early_stop && NarrowsRange(*path, best))) {
-      best = *std::move(path);
-    }
-  }
-  const RowCounts& row_counts = analysis.GetTableRowCounts();
-  if (const auto entry = row_counts.find(source.table->storage_id); entry != row_counts.end())
-    best.estimate = builder.BuildPath(best.scan.index, entry->second)->estimate;
-  return best;
+bool IsUsableSecondaryIndex(const IndexDefinition& index) {
+  return !index.is_clustered && index.state == BuildState::kValid && index.HasEntries();
 }
 
-std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
-                                               const Conjuncts& conjuncts, const AccessPath& path,
-                                               StatementAnalysis& analysis) {
-  constexpr size_t kMaxBranchCount = 8;
-  const auto disjunction = std::ranges::find(conjuncts, ExpressionKind::kOr, &Expression::kind);
-  if (path.scan.HasLookupKey() || disjunction == conjuncts.end() ||
-      (*disjunction)->arguments.size() > kMaxBranchCount ||
-      (*disjunction)->Has(Expression::kVolatile)) {
-    return {};
-  }
+const TableSample* FindSample(const TableReference& source, const StatementAnalysis& analysis) {
+  const Statistics* statistics = analysis.GetStatistics();
+  return statistics == nullptr ? nullptr : statistics->FindSample(source);
+}
+
+bool IsLarge(const TableSample* sample, const StatementAnalysis& analysis) {
+  return sample != nullptr && analysis.GetStatistics()->GetOptions().IsLarge(sample->GetRowCount());
+}
+
+std::vector<Conjuncts> SplitDisjunction(const TableReference& source, const Conjuncts& conjuncts,
+                                        Conjuncts::const_iterator disjunction,
+                                        const AccessPath& path, StatementAnalysis& analysis) {
+  const bool compares_costs = IsLarge(FindSample(source, analysis), analysis);
   // Each scan keeps the written order, in which a conjunct can guard the later ones.
   Conjuncts exclusions;  // Reject the rows of the earlier branches.
   std::vector<Conjuncts> scans;
@@ -353,12 +426,98 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
     const AccessPath branch_path = ChooseAccessPath(source, scan, {}, analysis, /*is_branch=*/true);
     has_range |= !branch_path.scan.HasLookupKey();
     cost += branch_path.estimate.cost;
-    if (has_range &&
-        (!analysis.IsTrial() || !branch_path.scan.HasKeyCondition() || cost >= path.estimate.cost))
+    // Only statistics, which need cluster version 6, correct the guess that ranges are narrow.
+    if (!branch_path.scan.HasKeyCondition() || (has_range && GetActiveClusterVersion() < 6) ||
+        ((has_range || compares_costs) && cost >= path.estimate.cost))
       return {};
     exclusions.push_back(MakeNot(MakeBooleanTest(branch, true)));
   }
   return scans;
+}
+
+}  // namespace
+
+AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
+                            const OrderPreference& preference, StatementAnalysis& analysis,
+                            bool is_branch) {
+  PathBuilder builder(source, conjuncts, preference, analysis);
+  // The guesses ignore the measured count, so that a table that has grown since keeps its index.
+  const double guessed_count =
+      source.table->IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
+  const auto choose_path = [&](const TableSample* sample) {
+    AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex(), guessed_count, sample);
+    for (const IndexDefinition& index : source.table->indexes) {
+      if (!IsUsableSecondaryIndex(index)) continue;
+      std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count, sample);
+      if (!path || (is_branch && !path->scan.HasKeyCondition())) continue;
+      const bool loses_early_stop =
+          preference.has_limit &&
+          !SatisfiesOrder(path->order, path->constant_columns, preference.order);
+      // With a sample, a narrower range decides only between similar costs.
+      const bool is_narrower = !loses_early_stop && NarrowsRange(*path, best) &&
+                               (sample == nullptr || path->estimate.cost < 2 * best.estimate.cost);
+      if (path->estimate.cost < best.estimate.cost || is_narrower) best = *std::move(path);
+    }
+    return best;
+  };
+  AccessPath best = choose_path(nullptr);
+  if (const TableSample* sample = FindSample(source, analysis)) {
+    const bool finds_one_row = best.scan.is_point && !best.scan.array_index;
+    return IsLarge(sample, analysis) && !finds_one_row
+               ? choose_path(sample)
+               : *builder.BuildPath(best.scan.index, guessed_count, sample);
+  }
+  const RowCounts& row_counts = analysis.GetTableRowCounts();
+  if (const auto entry = row_counts.find(source.table->storage_id); entry != row_counts.end())
+    best.estimate = builder.BuildPath(best.scan.index, entry->second)->estimate;
+  return best;
+}
+
+std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
+                                               const Conjuncts& conjuncts, const AccessPath& path,
+                                               StatementAnalysis& analysis) {
+  constexpr size_t kMaxBranchCount = 8;
+  constexpr size_t kMaxTriedDisjunctionCount = 3;
+  if (IsLarge(FindSample(source, analysis), analysis) ? path.scan.is_point
+                                                      : path.scan.HasLookupKey())
+    return {};
+  size_t tried_count = 0;
+  for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end(); ++conjunct) {
+    if ((*conjunct)->kind != ExpressionKind::kOr ||
+        (*conjunct)->arguments.size() > kMaxBranchCount || (*conjunct)->Has(Expression::kVolatile))
+      continue;
+    std::vector<Conjuncts> scans = SplitDisjunction(source, conjuncts, conjunct, path, analysis);
+    if (!scans.empty() || ++tried_count == kMaxTriedDisjunctionCount) return scans;
+  }
+  return {};
+}
+
+bool HasAlternativePath(const TableReference& source, const Conjuncts& conjuncts,
+                        const OrderPreference& preference, const AccessPath& path,
+                        StatementAnalysis& analysis) {
+  if (path.scan.is_point) return false;
+  ColumnSet columns;
+  for (const ExpressionPtr& conjunct : conjuncts) analysis.AddReferences(conjunct, columns);
+  for (const OrderedColumn& key : preference.order) columns.insert(key.column);
+  for (const ComputedColumn& key : preference.computed_keys)
+    analysis.AddReferences(key.expression, columns);
+  const auto is_referenced = [&](const ExpressionPtr& expression) {
+    return expression != nullptr &&
+           Intersects(analysis.GetReferences(BindToColumns(expression, source.columns)), columns);
+  };
+  return std::ranges::any_of(source.table->indexes, [&](const IndexDefinition& index) {
+    if (index.is_clustered) {
+      // A remaining conjunct, such as an optional filter, can become a condition on its key.
+      const size_t key_index = path.scan.index == &index ? path.scan.prefix.size() : 0;
+      if (key_index == index.keys.size()) return false;
+      const ColumnId column = source.columns[*index.keys[key_index].GetColumn()];
+      return std::ranges::any_of(path.remaining_conjuncts, [&](const ExpressionPtr& conjunct) {
+        return analysis.GetReferences(conjunct).contains(column);
+      });
+    }
+    return IsUsableSecondaryIndex(index) &&
+           (is_referenced(index.keys[0].expression) || is_referenced(index.predicate));
+  });
 }
 
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts) {

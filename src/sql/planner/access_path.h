@@ -5,7 +5,6 @@
 
 namespace snapshard::sql {
 
-// Estimates follow from row counts, keys and the form of conditions. Columns have no statistics.
 struct Estimate {
   double row_count = 0;
   double cost = 0;  // In scanned rows.
@@ -18,7 +17,8 @@ struct AccessPath {
   Conjuncts remaining_conjuncts;
   Ordering order;  // Within each group.
   ColumnSet constant_columns;
-  Estimate estimate;  // After `remaining_conjuncts`.
+  Estimate estimate;           // After `remaining_conjuncts`.
+  double range_row_count = 0;  // Before them.
 };
 
 struct OrderPreference {
@@ -26,6 +26,9 @@ struct OrderPreference {
   bool has_limit = false;  // Only the first few rows in that order are read.
   // The consumer sorts the rows that share a prefix of `order`, and stops after its limit.
   bool accepts_order_prefix = false;
+  // The columns of `order` that a node above computes before it relies on the order.
+  std::vector<ComputedColumn> computed_keys;
+  double limit_row_count = 10;  // For `has_limit`. An estimate.
 };
 
 // For a branch from SplitIndexedDisjunction(), `is_branch` excludes the scan of a whole partial
@@ -34,11 +37,16 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
                             const OrderPreference& preference, StatementAnalysis& analysis,
                             bool is_branch = false);
 
-// If `path` looks up no key but each branch of an OR can, or in a trial reads a range at a lower
-// total cost, returns the conjuncts of disjoint scans that together yield the same rows.
+// If an index for each branch of an OR is better than `path`, returns the conjuncts of disjoint
+// scans that together yield the same rows.
 std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
                                                const Conjuncts& conjuncts, const AccessPath& path,
                                                StatementAnalysis& analysis);
+
+// Whether statistics or the values of parameters can make another path better than `path`.
+bool HasAlternativePath(const TableReference& source, const Conjuncts& conjuncts,
+                        const OrderPreference& preference, const AccessPath& path,
+                        StatementAnalysis& analysis);
 
 // Returns the number of `row_count` rows that are expected to satisfy `conjuncts`.
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts);

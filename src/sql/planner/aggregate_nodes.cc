@@ -2,6 +2,7 @@
 
 #include "sql/executor/row_keys.h"
 #include "sql/planner/outer_join_split.h"
+#include "sql/planner/pagination.h"
 #include "sql/planner/plan_builder.h"
 
 namespace snapshard::sql {
@@ -139,15 +140,19 @@ void SetAggregateProperties(Subplan& plan, const std::vector<ColumnId>& keys,
   plan.constant_columns = rename(plan.constant_columns);
 }
 
-// Combines the partial states of `operation`, which `plan` yields, on the coordinator.
-void AddFinalStep(PlanBuilder& builder, Subplan& plan, const Aggregate& operation) {
-  physical::Aggregate final_step{.step = AggregateStep::kFinal};
+// Combines the partial states of `operation`, which `plan` yields, on the coordinator. With
+// `merges_groups`, the equal keys of `plan` are adjacent in its order, which the result keeps.
+void AddFinalStep(PlanBuilder& builder, Subplan& plan, const Aggregate& operation,
+                  bool merges_groups = false) {
+  physical::Aggregate final_step{.step = AggregateStep::kFinal, .is_input_sorted = merges_groups};
   for (const ComputedColumn& key : operation.keys) final_step.keys.emplace_back(key.column);
   for (const AggregateCall& call : operation.calls)
     final_step.calls.push_back({.function = call.function, .arguments = {call.column}});
-  plan.ForgetOrder();
+  plan.is_order_required = merges_groups;
+  if (!merges_groups) plan.ForgetOrder();
   builder.Gather(plan);
-  plan.constant_columns.clear();
+  plan.is_order_required = false;
+  if (!merges_groups) plan.constant_columns.clear();
   builder.AddReplacingNode(plan, std::move(final_step), plan.node.columns);
 }
 
@@ -200,8 +205,12 @@ Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
     return *std::move(plan);
   const std::optional<PlanNode> extreme_row =
       MakeExtremeRowInput(operation, node.children[0], builder.GetAnalysis());
-  Request child_request{.columns = builder.AddReferences(node, {})};
-  Subplan plan = builder.Build(extreme_row ? *extreme_row : node.children[0], child_request);
+  const std::optional<OrderPreference> page = PreferPageOrder(builder, node, request.preference);
+  Subplan plan = builder.Build(
+      extreme_row ? *extreme_row : node.children[0],
+      {.columns = builder.AddReferences(node, {}), .preference = page.value_or(OrderPreference())});
+  const bool reads_page = page && TryKeepOrder(builder, plan, page->order);
+  if (reads_page) plan.is_order_required = false;
 
   InputColumns inputs(builder, plan);
   physical::Aggregate aggregate{.step = operation.step};
@@ -241,7 +250,7 @@ Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
   if (needs_final_step) aggregate.step = AggregateStep::kPartial;
   builder.AddReplacingNode(plan, std::move(aggregate), columns);
   SetAggregateProperties(plan, keys, columns, is_input_sorted);
-  if (needs_final_step) AddFinalStep(builder, plan, operation);
+  if (needs_final_step) AddFinalStep(builder, plan, operation, reads_page && is_input_sorted);
   return plan;
 }
 

@@ -131,6 +131,8 @@ struct EqualityKey {
   ExpressionPtr outside;
 };
 
+class Statistics;
+
 // Answers the questions that depend on a statement's subqueries and WITH queries.
 class StatementAnalysis {
  public:
@@ -156,9 +158,9 @@ class StatementAnalysis {
   }
   bool NeedsApply(const ExpressionPtr& expression);
 
-  // Whether scans may use an index that is only faster if few rows match. See trial_plan.h.
-  bool IsTrial() const { return is_trial_; }
-  void StartTrial() { is_trial_ = true; }
+  // Null in a generic plan, which follows from row counts, keys and the form of conditions.
+  Statistics* GetStatistics() const { return statistics_; }
+  void SetStatistics(Statistics* statistics) { statistics_ = statistics; }
 
   // Has either all tables that the statement scans or none.
   RowCounts& GetTableRowCounts() { return table_row_counts_; }
@@ -173,7 +175,7 @@ class StatementAnalysis {
                    absl::FunctionRef<bool(const Subquery&)> matches) const;
 
   BoundStatement& statement_;
-  bool is_trial_ = false;
+  Statistics* statistics_ = nullptr;
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;

@@ -1,6 +1,7 @@
 #include "sql/planner/estimation.h"
 
 #include "common/planning_work.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 namespace {
@@ -58,7 +59,17 @@ class Estimator {
   Estimate operator()(const Aggregate& aggregate) const {
     const Estimate input = EstimateChild(0);
     if (aggregate.keys.empty()) return {1, input.cost};
-    return {std::max(input.row_count / 10, std::min(input.row_count, 10.0)), input.cost};
+    std::vector<ExpressionPtr> keys;
+    keys.reserve(aggregate.keys.size());
+    for (const ComputedColumn& key : aggregate.keys) keys.push_back(key.expression);
+    const double guessed_count = std::max(input.row_count / 10, 10.0);
+    return {std::min(input.row_count, CountGroups(keys).value_or(guessed_count)), input.cost};
+  }
+
+  Estimate operator()(const Distinct& distinct) const {
+    const Estimate input = EstimateChild(0);
+    return {std::min(input.row_count, CountGroups(distinct.keys).value_or(kMaxRowCount)),
+            input.cost};
   }
 
   Estimate operator()(const Limit& limit) const {
@@ -84,9 +95,15 @@ class Estimator {
     // The right side is estimated only once, which keeps nested joins from taking exponential time.
     const Estimate whole{std::max(lookup.row_count, left.row_count),
                          std::max(lookup.cost, kLargeRowCount)};
-    Estimate result = EstimateJoin(left, whole, lookup, has_condition);
-    if (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti)
-      result.row_count = left.row_count;
+    const bool is_sampled = HasSampledMatches(node_.children[1], analysis_);
+    Estimate result = EstimateJoin(left, whole, lookup, has_condition && !is_sampled);
+    if (join.kind == JoinKind::kLeft && is_sampled)
+      result.row_count = std::max(result.row_count, left.row_count);
+    if (join.kind == JoinKind::kAnti || join.kind == JoinKind::kSemi) {
+      result.row_count = join.kind == JoinKind::kSemi && is_sampled
+                             ? std::min(result.row_count, left.row_count)
+                             : left.row_count;
+    }
     return result;
   }
 
@@ -108,6 +125,19 @@ class Estimator {
   }
 
  private:
+  // Returns nothing unless statistics describe all of `keys`.
+  std::optional<double> CountGroups(const std::vector<ExpressionPtr>& keys) const {
+    const Statistics* statistics = analysis_.GetStatistics();
+    double group_count = 1;
+    for (const ExpressionPtr& key : keys) {
+      const std::optional<double> count =
+          statistics == nullptr ? std::nullopt : statistics->CountDistinctValues(key);
+      if (!count) return std::nullopt;
+      group_count *= *count;
+    }
+    return group_count;
+  }
+
   Estimate EstimateSubtree(const PlanNode& node, const Conjuncts& conjuncts) const {
     if (depth_ == kMaxDepth) return {kLargeRowCount, kLargeRowCount};
     return std::visit(Estimator(node, conjuncts, analysis_, depth_ + 1), node.operation);
@@ -150,9 +180,11 @@ Estimate EstimatePlan(const PlanNode& node, const Conjuncts& conjuncts,
   return std::visit(Estimator(node, conjuncts, analysis, 0), node.operation);
 }
 
-Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_condition) {
+Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_guessed_matches) {
+  left.row_count = std::max(left.row_count, 1.0);
   double row_count = std::min(left.row_count * lookup.row_count, kMaxRowCount);
-  if (has_condition) row_count = std::min(row_count, std::max(left.row_count, whole.row_count));
+  if (has_guessed_matches)
+    row_count = std::min(row_count, std::max(left.row_count, whole.row_count));
   double cost = std::min(left.row_count * lookup.cost, whole.cost + left.row_count);
   // With an index, the cost stays low if the left side turns out to be small.
   if (IsIndexLookup(whole, lookup)) cost /= 2;
@@ -161,7 +193,21 @@ Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_c
 
 bool IsIndexLookup(Estimate whole, Estimate lookup) {
   constexpr double kMaxLookupCost = 2000;
-  return lookup.cost < whole.cost && lookup.cost <= kMaxLookupCost;
+  constexpr double kMaxLookupCostShare = 0.005;
+  return lookup.cost < whole.cost &&
+         lookup.cost <= std::max(kMaxLookupCost, whole.cost * kMaxLookupCostShare);
+}
+
+const TableReference* FindScannedTable(const PlanNode& node) {
+  const bool is_filter = std::holds_alternative<Filter>(node.operation);
+  const auto* scan = std::get_if<TableScan>(&(is_filter ? node.children[0] : node).operation);
+  return scan == nullptr ? nullptr : &scan->source;
+}
+
+bool HasSampledMatches(const PlanNode& node, const StatementAnalysis& analysis) {
+  const TableReference* source = FindScannedTable(node);
+  const Statistics* statistics = analysis.GetStatistics();
+  return source != nullptr && statistics != nullptr && statistics->FindSample(*source) != nullptr;
 }
 
 }  // namespace snapshard::sql

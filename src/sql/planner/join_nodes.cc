@@ -70,14 +70,15 @@ class JoinBuilder {
         is_lateral || std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& entry) {
           return entry->Has(Expression::kAsync) || analysis_.NeedsApply(entry);
         });
+    const double left_row_count = BoundLeftRowCount(left);
     const bool is_single_row =
-        left.row_count <= (conjuncts_.empty() ? 1 : kMaxRowCountForRepeatedScans) &&
+        left_row_count <= (conjuncts_.empty() ? 1 : kMaxRowCountForRepeatedScans) &&
         !HasSideEffects(right_node_);
     if (!needs_apply && !is_indexed && !is_single_row && !builder_.IsLoopInvariant(right_node_)) {
       return BuildHashJoin(std::move(left));
     }
     if (is_indexed && !needs_apply && !left_keys_.empty() &&
-        left.row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
+        left_row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
       if (CanPlanTwice(right_node_) && !DependsOnRowOrder(right_node_))
         return BuildAdaptiveJoin(std::move(left));
       // One method must serve all left rows, so the estimates decide. A condition may leave so few
@@ -97,6 +98,17 @@ class JoinBuilder {
 
  private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // A method that suits only a few left rows must not rest on statistics, which can be far too low.
+  double BoundLeftRowCount(const Subplan& left) const {
+    Statistics* statistics = analysis_.GetStatistics();
+    if (statistics == nullptr || left.row_count > kMaxRowCountForPlainLookups)
+      return left.row_count;
+    analysis_.SetStatistics(nullptr);
+    const double guessed_count = EstimatePlan(left_node_, {}, analysis_).row_count;
+    analysis_.SetStatistics(statistics);
+    return std::max(left.row_count, guessed_count);
+  }
 
   // Whether reading all left rows could be wasted or observed.
   bool MayStopEarly() const {
@@ -134,19 +146,23 @@ class JoinBuilder {
 
   // Look-ups keep the order of the left rows, so under a LIMIT only the first ones are joined.
   Subplan BuildLeft(bool uses_lookups) {
-    const Ordering& order = request_.preference.order;
+    OrderPreference preference = request_.preference;
+    Ordering& order = preference.order;
+    const auto first_other_key = std::ranges::find_if(
+        order, [&](const OrderedColumn& key) { return !left_columns_.contains(key.column); });
     const bool keeps_order =
-        uses_lookups && std::ranges::all_of(order, [&](const OrderedColumn& key) {
-          return left_columns_.contains(key.column);
-        });
+        uses_lookups && (first_other_key == order.end() ||
+                         (preference.accepts_order_prefix && first_other_key != order.begin()));
+    order.erase(first_other_key, order.end());
     Subplan left = builder_.Build(
         left_node_,
-        {.columns = columns_, .preference = keeps_order ? request_.preference : OrderPreference()});
+        {.columns = columns_, .preference = keeps_order ? preference : OrderPreference()});
     if (keeps_order && !order.empty() &&
         (request_.preference.has_limit ||
          SatisfiesOrder(left.order, left.constant_columns, order))) {
       builder_.KeepColumns(left, columns_);
-      AddSort(builder_, left, order);
+      if (!preference.accepts_order_prefix || !TryKeepOrder(builder_, left, order))
+        AddSort(builder_, left, order);
     }
     if (left.site == Site::kDataNodes) builder_.KeepColumns(left, columns_);
     return left;

@@ -6,6 +6,7 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/late_evaluation.h"
 #include "sql/planner/predicate_pushdown.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 namespace {
@@ -16,6 +17,9 @@ constexpr double kMinFullScanCost = 1e6;
 // In scanned rows.
 constexpr double kRoundTripCost = 1000;
 constexpr double kRowTransferCost = 8;  // To the coordinator, and into its hash table.
+// What a LIMIT is assumed to read of a join's result, in the cost of reading rows through an index.
+constexpr double kPageRowCount = 50;
+constexpr double kOrderedReadCost = 8;
 
 // An IN, EXISTS or NOT EXISTS condition as a join.
 struct SubqueryJoin {
@@ -81,11 +85,27 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
   return join;
 }
 
-// Returns the table of a scan or of a filtered scan, or null for any other node.
-const TableReference* FindScannedTable(const PlanNode& node) {
-  const bool is_filter = std::holds_alternative<Filter>(node.operation);
-  const auto* scan = std::get_if<TableScan>(&(is_filter ? node.children[0] : node).operation);
-  return scan == nullptr ? nullptr : &scan->source;
+// Whether `conjunct` is an EXISTS or its negation that no other condition must guard.
+bool IsInfallibleExistenceTest(const Expression& conjunct, StatementAnalysis& analysis) {
+  const Expression& operand =
+      conjunct.kind == ExpressionKind::kNot ? *conjunct.arguments[0] : conjunct;
+  const Subquery* subquery =
+      operand.kind == ExpressionKind::kColumn ? analysis.FindSubquery(operand.index) : nullptr;
+  if (subquery == nullptr || subquery->kind != SubqueryKind::kExists || subquery->is_lazy)
+    return false;
+  bool is_infallible = !HasSideEffects(subquery->plan);
+  VisitNodes(subquery->plan, [&](const PlanNode& node) {
+    is_infallible &= std::holds_alternative<TableScan>(node.operation) ||
+                     std::holds_alternative<Filter>(node.operation) ||
+                     std::holds_alternative<Project>(node.operation) ||
+                     std::holds_alternative<Join>(node.operation);
+    VisitExpressions(node, [&](const ExpressionPtr& expression) {
+      for (const ExpressionPtr& part : SplitConjuncts(expression))
+        is_infallible &=
+            !MayNeedGuard(*part, analysis) || IsInfallibleExistenceTest(*part, analysis);
+    });
+  });
+  return is_infallible;
 }
 
 // Returns the share of its rows that a filtered scan yields, or 1 if that is unknown.
@@ -229,9 +249,11 @@ class JoinOrderer {
     }
     DistributeConjuncts(std::move(conjuncts));
     for (Condition& condition : std::exchange(conditions_, {})) {
-      if (IsSubqueryCondition(condition.conjunct, analysis_)) {
+      // One that reads only outer rows stays a filter, which an enclosing EXISTS can pull up.
+      const bool is_outer_test =
+          condition.columns.empty() && IsInfallibleExistenceTest(*condition.conjunct, analysis_);
+      if (IsSubqueryCondition(condition.conjunct, analysis_) && !is_outer_test)
         condition.join = ConvertToJoin(condition.conjunct, analysis_);
-      }
       if (!condition.join || !AddAsRelation(*condition.join))
         conditions_.push_back(std::move(condition));
     }
@@ -375,9 +397,11 @@ class JoinOrderer {
     if (conjuncts.empty()) return EstimateJoin(left, whole, right.estimate, false);
     Estimate lookup = EstimatePlan(right.node, conjuncts, analysis_);
     if (analysis_.GetTableRowCounts().empty()) return EstimateJoin(left, whole, lookup, true);
-    // The ratio of the row counts replaces the guessed number of rows per key.
-    const double match_count =
-        std::min(lookup.row_count, std::max(whole.row_count / std::max(left.row_count, 1.0), 1.0));
+    // Without statistics, the ratio of the row counts replaces the guessed number of rows per key.
+    const bool is_sampled = HasSampledMatches(right.node, analysis_);
+    const double match_count = std::min(
+        lookup.row_count,
+        is_sampled ? HUGE_VAL : std::max(whole.row_count / std::max(left.row_count, 1.0), 1.0));
     if (IsIndexLookup(whole, lookup) && match_count < lookup.row_count)
       lookup.cost *= match_count / lookup.row_count;
     if (CrossesGroups(left_columns, right, conjuncts)) {
@@ -385,13 +409,13 @@ class JoinOrderer {
       whole.cost += right.estimate.row_count * kRowTransferCost;
       left.cost += kRoundTripCost;
     }
-    return EstimateJoin(left, whole, lookup, true);
+    return EstimateJoin(left, whole, lookup, !is_sampled);
   }
 
   // Extends `order`, which has its first relation, by the cheapest step each time. A cross product
-  // multiplies the cost of all later steps, so it is the last choice.
-  Estimate CompleteOrder(std::vector<size_t>& order) {
-    Estimate total = relations_[order[0]].estimate;
+  // multiplies the cost of all later steps, so it is the last choice. `total` is the first
+  // relation's.
+  Estimate CompleteOrder(std::vector<size_t>& order, Estimate total) {
     const double fraction =
         GetYieldedFraction(relations_[order[0]].node, total, analysis_.GetTableRowCounts());
     ColumnSet columns = relations_[order[0]].columns;
@@ -422,9 +446,19 @@ class JoinOrderer {
     return total;
   }
 
+  // Whether statistics describe all conditions of `scan`, a filtered or plain one.
+  bool HasKnownRowCount(const PlanNode& scan) const {
+    if (!HasSampledMatches(scan, analysis_)) return false;
+    const auto* filter = std::get_if<Filter>(&scan.operation);
+    return filter == nullptr ||
+           !analysis_.GetStatistics()
+                ->EstimateConjuncts(SplitConjuncts(filter->condition), GetDefinedColumns(scan))
+                .has_unknown_value;
+  }
+
   // A key condition, or an index order under a LIMIT, may need only a few rows of a large table. A
   // full scan of a smaller hashed table would instead look up all matches, whose number the
-  // estimates do not scale with the large table.
+  // guesses do not scale with the large table.
   void RemoveFullScans(std::vector<size_t>& starts) const {
     const RowCounts& row_counts = analysis_.GetTableRowCounts();
     std::vector<double> full_scan_row_counts(relations_.size(), HUGE_VAL);
@@ -437,6 +471,7 @@ class JoinOrderer {
       if (entry == row_counts.end()) continue;
       const physical::Scan scan = ChooseScanPath(input, analysis_).scan;
       if (HasSelectiveCondition(scan) || HasOrderingIndex(*source, order_columns_)) {
+        if (HasKnownRowCount(input)) continue;
         max_indexed_row_count = std::max(max_indexed_row_count, entry->second);
       } else if (relations_[start].estimate.cost >= entry->second) {  // Not an indexed OR.
         full_scan_row_counts[start] = entry->second;
@@ -468,15 +503,47 @@ class JoinOrderer {
     double best_cost = 0;
     for (const size_t start : starts) {
       std::vector<size_t> order = {start};
+      const Relation& first = relations_[start];
+      const Estimate total = CompleteOrder(order, first.estimate);
       // Among equal orders, the one with the cheapest start wins.
-      double cost = CompleteOrder(order).cost + relations_[start].estimate.cost / 100;
+      double cost = total.cost + first.estimate.cost / 100;
       // Starting with the sorted relation, look-ups are needed only for its first rows.
-      if (!order_columns_.empty() && IsSubset(order_columns_, relations_[start].columns)) cost /= 4;
+      if (!order_columns_.empty() && IsSubset(order_columns_, first.columns)) cost /= 4;
+      const double read_share = kPageRowCount / std::max(total.row_count, 1.0);
+      if (read_share < 1 && HasSampledMatches(first.node, analysis_) &&
+          HasOrderingIndex(*FindScannedTable(first.node), order_columns_)) {
+        std::vector<size_t> page_order = {start};
+        const double page_cost =
+            CompleteOrder(page_order, {first.estimate.row_count * read_share,
+                                       first.estimate.cost * read_share * kOrderedReadCost})
+                .cost;
+        if (page_cost < cost) std::tie(cost, order) = std::tie(page_cost, page_order);
+      }
       if (!best_order.empty() && cost >= best_cost) continue;
       best_order = std::move(order);
       best_cost = cost;
     }
     return best_order;
+  }
+
+  // Evaluates the nested EXISTS conditions of `join` that read no right column once for each row of
+  // `left`, and not for each pair of rows.
+  PlanNode EvaluateOuterSubqueries(SubqueryJoin& join, PlanNode left) {
+    const ColumnSet right_columns = GetDefinedColumns(join.right);
+    Conjuncts hoisted;
+    std::erase_if(join.conjuncts, [&](const ExpressionPtr& conjunct) {
+      const bool is_hoisted = IsInfallibleExistenceTest(*conjunct, analysis_) &&
+                              analysis_.HasCorrelatedSubquery(conjunct) &&
+                              !Intersects(analysis_.GetReferences(conjunct), right_columns);
+      if (is_hoisted) hoisted.push_back(conjunct);
+      return is_hoisted;
+    });
+    if (hoisted.empty()) return left;
+    if (join.kind == JoinKind::kSemi)
+      return PushDownPredicates(std::move(left), std::move(hoisted), analysis_, order_columns_);
+    const ColumnId column = analysis_.GetStatement().AddColumn("outer_condition", TypeId::kBool);
+    join.conjuncts.push_back(analysis_.MakeReference(column));
+    return MakeNode(Project{{{column, MakeAnd(std::move(hoisted))}}}, std::move(left));
   }
 
   PlanNode BuildTree(const std::vector<size_t>& order) {
@@ -502,6 +569,7 @@ class JoinOrderer {
                                : MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts))},
                                           std::move(tree), std::move(node));
       for (SubqueryJoin& join : joins) {
+        tree = EvaluateOuterSubqueries(join, std::move(tree));
         tree = MakeNode(Join{join.kind, MakeAnd(std::move(join.conjuncts))}, std::move(tree),
                         std::move(join.right));
       }

@@ -1,11 +1,13 @@
 #include "sql/planner/key_conditions.h"
 
 #include "common/cluster_version.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/ascii_variants.h"
 #include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 namespace {
@@ -60,7 +62,18 @@ class ConditionFinder {
     if (conjunct.kind == kOr) return AddDisjunction(conjunct, conditions);
     if (conjunct.kind == kCall && conjunct.function.definition->name == "~~")
       return AddPatternRange(conjunct, conditions);
-    if (conjunct.kind == kIsNull) return AddNullTest(conjunct.arguments[0], conditions);
+    if (conjunct.kind == kIsNull)
+      return AddNullTest(conjunct.arguments[0], Comparison::kEqual, conditions);
+    // Without statistics, these would be guessed to be as selective as any other condition.
+    if (analysis_.GetStatistics() != nullptr) {
+      if (conjunct.kind == kIsNotNull)
+        return AddNullTest(conjunct.arguments[0], Comparison::kNotEqual, conditions);
+      const Expression& flag = conjunct.kind == kNot ? *conjunct.arguments[0] : conjunct;
+      if (flag.kind == kColumn && table_columns_.contains(flag.index)) {
+        return conditions.push_back({.keys = {MakeColumn(flag.index, flag.type)},
+                                     .values = {MakeBoolConstant(&flag == &conjunct)}});
+      }
+    }
     const bool is_array = conjunct.kind == kAny && conjunct.function.definition == nullptr &&
                           conjunct.comparison == Comparison::kEqual;
     const bool is_comparison = (conjunct.kind == kComparison || conjunct.kind == kRowComparison) &&
@@ -100,10 +113,13 @@ class ConditionFinder {
   }
 
   // IS NULL of a record tests its fields.
-  void AddNullTest(const ExpressionPtr& key, std::vector<KeyCondition>& conditions) {
+  void AddNullTest(const ExpressionPtr& key, Comparison comparison,
+                   std::vector<KeyCondition>& conditions) {
     if (!UsesTable(key) || key->type.Is(TypeId::kRecord) || GetActiveClusterVersion() < 6) return;
-    conditions.push_back(
-        {.keys = {SkipRelabeling(key)}, .values = {MakeConstant({}, key->type)}, .is_null = true});
+    conditions.push_back({.comparison = comparison,
+                          .keys = {SkipRelabeling(key)},
+                          .values = {MakeConstant({}, key->type)},
+                          .is_null = true});
   }
 
   static void AddIntegerCondition(KeyCondition condition, std::vector<KeyCondition>& conditions) {
@@ -163,17 +179,22 @@ class ConditionFinder {
     add_bound(Comparison::kLess);
   }
 
-  // A pattern without a literal prefix makes the trial give up.
+  // Only a plan for patterns with a literal prefix has the range.
   void AddUnknownPatternRange(const ExpressionPtr& key, const ExpressionPtr& pattern,
                               std::vector<KeyCondition>& conditions) {
-    if (!analysis_.IsTrial() || !IsKnownValue(pattern)) return;
+    Statistics* statistics = analysis_.GetStatistics();
+    if (statistics == nullptr || !IsParameterExpression(*pattern)) return;
     const BoundFunction function{
         FindOverloads(kPatternBoundFunctionName)[0], {TypeId::kText, TypeId::kBool}, TypeId::kText};
+    const auto make_bound = [&](bool is_upper) {
+      return MakeCall(function, {pattern, MakeBoolConstant(is_upper)});
+    };
+    if (statistics->EvaluateCondition(MakeIsNull(make_bound(true))) == TruthTest::kError) return;
     for (const bool is_upper : {false, true}) {
       conditions.push_back(
           {.comparison = is_upper ? Comparison::kLess : Comparison::kGreaterOrEqual,
            .keys = {key},
-           .values = {MakeCall(function, {pattern, MakeBoolConstant(is_upper)})},
+           .values = {make_bound(is_upper)},
            .is_exact = false});
     }
   }
@@ -217,6 +238,10 @@ class ConditionFinder {
 };
 
 }  // namespace
+
+ExpressionPtr BindIndexExpression(const ExpressionPtr& expression, const TableReference& source) {
+  return FoldConstants(BindToColumns(ExpandInlinedCalls(expression), source.columns));
+}
 
 ExpressionPtr MakeKeyArray(std::vector<ExpressionPtr> elements) {
   const Type type = Type::ArrayOf(elements[0]->type.WithoutModifier());

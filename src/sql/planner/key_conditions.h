@@ -15,9 +15,13 @@ struct KeyCondition {
   std::vector<ExpressionPtr> keys;
   std::vector<ExpressionPtr> values;
   bool is_array = false;  // The key equals an element of the value.
-  bool is_null = false;   // IS NULL. The comparison is kEqual, and the value NULL.
-  bool is_exact = true;   // Otherwise the conjunct implies it, and must still be evaluated.
+  // IS NULL, or with the comparison kNotEqual IS NOT NULL. The value is NULL.
+  bool is_null = false;
+  bool is_exact = true;  // Otherwise the conjunct implies it, and must still be evaluated.
 };
+
+// Returns a key or the predicate of an index of `source` in the form that a query has.
+ExpressionPtr BindIndexExpression(const ExpressionPtr& expression, const TableReference& source);
 
 // Requires: `elements` is not empty.
 ExpressionPtr MakeKeyArray(std::vector<ExpressionPtr> elements);

@@ -53,6 +53,11 @@ PhysicalNode& FindLastTree(ExecutablePlan& plan) {
 PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
     : PlanAssembler(analysis), catalog_(catalog) {
   const BoundStatement& statement = analysis.GetStatement();
+  VisitTrees(analysis.GetStatement(), [&](const PlanNode& root) {
+    VisitNodes(root, [&](const PlanNode& node) {
+      if (std::holds_alternative<TableScan>(node.operation)) ++scan_count_;
+    });
+  });
   if (statement.subqueries.empty()) return;
   // A subquery that has become a join has no use, and its expressions do not count.
   std::vector<const Subquery*> pending_subqueries;
@@ -137,6 +142,7 @@ Subplan PlanBuilder::Build(const PlanNode& node, const Request& request) {
       !std::holds_alternative<Project>(node.operation)) {
     plan.row_count = EstimatePlan(node, {}, GetAnalysis()).row_count;
   }
+  RecordEstimate(plan.node, plan.row_count);
   return plan;
 }
 

@@ -47,6 +47,13 @@ class PlanBuilder final : public PlanAssembler {
   // The modifying WITH queries, and the root, that do not finish before what is being built.
   std::span<const PlanNode* const> GetUnfinishedTrees() const { return unfinished_trees_; }
 
+  bool HasSeveralScans() const { return scan_count_ > 1; }
+  // Has no effect without statistics.
+  void RecordEstimate(PhysicalNode& node, double row_count) const {
+    if (GetAnalysis().GetStatistics() != nullptr)
+      node.estimated_row_count = static_cast<float>(row_count);
+  }
+
   // Whether what is being built is expected to run many times.
   bool IsInLoop() const { return !scopes_.empty() && scopes_.back().is_loop; }
   // Whether it is, and with the same result for `node`.
@@ -106,6 +113,7 @@ class PlanBuilder final : public PlanAssembler {
   bool is_counting_rows_ = false;
   size_t depth_ = 0;
   size_t node_count_ = 0;
+  size_t scan_count_ = 0;                         // In the statement.
   std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
   std::map<ColumnId, uint32_t> subquery_parameters_;
   // Decides only whether several uses share one run. Look-ups can copy a use later.
@@ -163,6 +171,20 @@ void AddSortedAggregate(PlanBuilder& builder, Subplan& plan, const std::vector<C
 // Sorts `plan` on each of its nodes unless it is already in `order`, and requires that order.
 void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
              const std::optional<RowLimit>& limit = std::nullopt);
+
+// As AddSort(), but only if `plan` is in the order of at least the first keys, so that its first
+// rows need little input. Otherwise it has no effect, and returns false.
+bool TryKeepOrder(PlanBuilder& builder, Subplan& plan, const Ordering& order,
+                  const std::optional<RowLimit>& limit = std::nullopt);
+
+// Requires: `plan` has `keys` and `kept_columns`, as far as it defines them.
+void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
+                 ColumnSet kept_columns);
+
+// Returns those of `columns`, the result or an operand of `operation`, that it needs.
+std::vector<ColumnId> SelectUsedColumns(const SetOperation& operation,
+                                        const std::vector<ColumnId>& columns,
+                                        const ColumnSet& requested_columns);
 
 // Returns the columns of `keys`, and adds a projection for those that are not plain columns.
 Ordering ComputeOrdering(PlanBuilder& builder, Subplan& plan, const std::vector<SortKey>& keys);

@@ -3,17 +3,19 @@
 #include <ranges>
 #include <set>
 
+#include "sql/catalog/row_policies.h"
 #include "sql/plan/volatile_calls.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/on_demand_locks.h"
+#include "sql/planner/optional_filters.h"
 #include "sql/planner/parallel_plan.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
 #include "sql/planner/scan_splitting.h"
-#include "sql/planner/trial_plan.h"
+#include "sql/planner/statistics.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
@@ -96,15 +98,24 @@ void VisitScannedTables(BoundStatement& statement,
   });
 }
 
-// Whether `statement`, which has one table scan, has no key condition and groups its rows.
-bool GroupsWholeTable(BoundStatement& statement) {
+bool GroupsRows(BoundStatement& statement) {
   bool groups_rows = false;
-  const PlanNode* filtered_scan = nullptr;
   VisitTrees(statement, [&](const PlanNode& root) {
     VisitNodes(root, [&](const PlanNode& node) {
       groups_rows |= std::holds_alternative<Aggregate>(node.operation) ||
                      std::holds_alternative<Distinct>(node.operation) ||
                      std::holds_alternative<Window>(node.operation);
+    });
+  });
+  return groups_rows;
+}
+
+// Whether `statement`, which has one table scan, has no key condition and groups its rows.
+bool GroupsWholeTable(BoundStatement& statement) {
+  const bool groups_rows = GroupsRows(statement);
+  const PlanNode* filtered_scan = nullptr;
+  VisitTrees(statement, [&](const PlanNode& root) {
+    VisitNodes(root, [&](const PlanNode& node) {
       if (std::holds_alternative<Filter>(node.operation) &&
           std::holds_alternative<TableScan>(node.children[0].operation))
         filtered_scan = &node;
@@ -138,13 +149,49 @@ bool AreRowCountsUsable(const RowCounts& row_counts) {
          std::ranges::max(counts) > kMinTableRowCount;
 }
 
-enum class PlanKind : uint8_t { kPlain, kLocksOnDemand, kTrial };
+RowCounts ConvertStoredCounts(BoundStatement& statement, const RowCounts& stored_counts,
+                              GroupId group_count) {
+  RowCounts row_counts = stored_counts;
+  VisitScannedTables(statement, [&](const TableDefinition& table) {
+    const auto entry = stored_counts.find(table.storage_id);
+    if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
+      row_counts[table.storage_id] = std::max(entry->second / group_count, kMinTableRowCount);
+    if (!table.partitions.empty() && !stored_counts.empty())
+      row_counts[table.storage_id] = SumPartitionRowCounts(table, stored_counts);
+  });
+  return row_counts;
+}
 
-Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog,
-                                 const RowCounts& row_counts, PlanKind kind = PlanKind::kPlain) {
+RowCounts CountSampledRows(const Specialization& specialization) {
+  RowCounts row_counts;
+  for (const ScannedTable& table : specialization.tables)
+    row_counts[table.storage_id] = std::max(table.sample->GetRowCount(), kMinTableRowCount);
+  return row_counts;
+}
+
+// Whether `statement` has several table scans, or groups rows.
+bool CombinesRows(BoundStatement& statement) {
+  size_t scan_count = 0;
+  VisitScannedTables(statement, [&](const TableDefinition&) { ++scan_count; });
+  return scan_count > 1 || GroupsRows(statement);
+}
+
+// What all plans of a statement are built from.
+struct PlanSources {
+  const Catalog& catalog;
+  RowCounts row_counts;
+  const PlannerOptions& options;
+  Specialization* specialization = nullptr;
+};
+
+Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const PlanSources& sources,
+                                 bool locks_on_demand = false) {
   StatementAnalysis analysis(statement);
-  if (kind == PlanKind::kTrial) analysis.StartTrial();
-  if (AreRowCountsUsable(row_counts)) analysis.GetTableRowCounts() = row_counts;
+  if (AreRowCountsUsable(sources.row_counts)) analysis.GetTableRowCounts() = sources.row_counts;
+  std::optional<Statistics> statistics;
+  if (sources.specialization != nullptr) {
+    analysis.SetStatistics(&statistics.emplace(*sources.specialization, analysis, sources.options));
+  }
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
     root = PushDownPredicates(std::move(root), {}, analysis);
@@ -158,30 +205,28 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
-  PlanBuilder builder(analysis, catalog);
+  PlanBuilder builder(analysis, sources.catalog);
   builder.GetPlan().runs_row_by_row = runs_row_by_row;
-  builder.GetPlan().locks_on_demand = kind == PlanKind::kLocksOnDemand;
+  builder.GetPlan().locks_on_demand = locks_on_demand;
   builder.GetPlan().locks_after_calls = runs_row_by_row && LocksAfterCalls(statement);
   return builder.BuildStatement();
 }
 
 Result<std::shared_ptr<const ExecutablePlan>> BuildOnDemandPlan(BoundStatement& statement,
-                                                                const Catalog& catalog,
-                                                                const RowCounts& row_counts) {
+                                                                const PlanSources& sources) {
   MarkPartlyReadLocks(statement, /*has_row_limit=*/true);
-  ASSIGN_OR_RETURN(ExecutablePlan plan,
-                   BuildPlan(statement, catalog, row_counts, PlanKind::kLocksOnDemand));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, sources, /*locks_on_demand=*/true));
   PreventReadAhead(plan);
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }
 
-Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog,
-                                             const RowCounts& row_counts) {
+Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement,
+                                             const PlanSources& sources) {
   std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, row_counts));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, sources));
   if (variant) {
     auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
-    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog, row_counts));
+    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, sources));
     plan.fallback = std::move(fallback);
   }
   return plan;
@@ -192,40 +237,49 @@ Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Ca
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog,
                                                             const RowCounts& stored_counts,
-                                                            const PlannerOptions& options) {
-  RowCounts row_counts = stored_counts;
-  VisitScannedTables(statement, [&](const TableDefinition& table) {
-    const auto entry = stored_counts.find(table.storage_id);
-    if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
-      row_counts[table.storage_id] =
-          std::max(entry->second / options.group_count, kMinTableRowCount);
-    if (!table.partitions.empty() && !stored_counts.empty())
-      row_counts[table.storage_id] = SumPartitionRowCounts(table, stored_counts);
-  });
+                                                            const PlannerOptions& options,
+                                                            Specialization* specialization) {
+  const PlanSources sources{
+      catalog,
+      specialization != nullptr
+          ? CountSampledRows(*specialization)
+          : ConvertStoredCounts(statement, stored_counts, options.group_count),
+      options, specialization};
+  const bool may_run_in_parallel = CombinesRows(statement);
+  if (specialization != nullptr) ResolveOptionalFilters(statement, *specialization);
   RETURN_IF_ERROR(NormalizeStatement(statement));
   // No LIMIT ends the input of such locks, so the coordinator must request each of them.
   MarkPartlyReadLocks(statement, /*has_row_limit=*/LocksAfterCalls(statement));
   std::optional<BoundStatement> locking_query;
   if (LocksWithoutWriting(statement)) locking_query = statement;
-  std::optional<BoundStatement> trial_query;
-  if (MayBenefitFromTrial(statement)) trial_query = statement;
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog, row_counts));
-  std::optional<ExecutablePlan> trial;
-  if (trial_query) {
-    ASSIGN_OR_RETURN(trial, BuildPlan(*trial_query, catalog, {}, PlanKind::kTrial));
-    if (!HasNarrowerScans(*trial, plan)) trial.reset();
-  }
-  ParallelizePlan(plan, row_counts, options);
-  if (trial) plan = CombineWithFallback(*std::move(trial), std::move(plan));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, sources));
+  if (may_run_in_parallel) ParallelizePlan(plan, sources.row_counts, options);
   if (locking_query) {
     const bool is_single_row = YieldsAtMostOneRow(plan.root);
     plan.max_row_count = is_single_row ? MakeBigint(1) : FindMaxRowCount(locking_query->root);
     if (!is_single_row || plan.has_limited_lock_input) {
-      ASSIGN_OR_RETURN(plan.on_demand_variant,
-                       BuildOnDemandPlan(*locking_query, catalog, row_counts));
+      ASSIGN_OR_RETURN(plan.on_demand_variant, BuildOnDemandPlan(*locking_query, sources));
     }
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
+}
+
+std::vector<ScannedTable> ListScannedTables(BoundStatement& statement, const Catalog& catalog,
+                                            const AccessContext& access) {
+  std::vector<ScannedTable> tables;
+  VisitScannedTables(statement, [&](const TableDefinition& table) {
+    if (std::ranges::count(tables, table.storage_id, &ScannedTable::storage_id) > 0) return;
+    std::vector<StorageId> row_storage_ids;
+    if (!table.IsPartitioned()) row_storage_ids.push_back(table.storage_id);
+    for (const TableDefinition& partition : table.partitions)
+      row_storage_ids.push_back(partition.storage_id);
+    tables.push_back({.storage_id = table.storage_id,
+                      .row_storage_ids = std::move(row_storage_ids),
+                      .is_replicated = table.IsReplicated(),
+                      .hides_values = !HasPrivilege(catalog, access, table, kSelectPrivilege) ||
+                                      IsSubjectToRowSecurity(catalog, access, table)});
+  });
+  return tables;
 }
 
 RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts) {

@@ -5,6 +5,7 @@
 #include "common/planning_work.h"
 #include "sql/planner/join_ordering.h"
 #include "sql/planner/late_evaluation.h"
+#include "sql/planner/pagination.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -76,6 +77,7 @@ class NodePusher {
             .push_back(std::move(conjunct));
       return PushIntoChild(0, std::move(pushed), order_columns_);
     }
+    LimitWindowInput(node_);
     ColumnSet order_columns;
     if (const auto* sort = std::get_if<Sort>(&node_.children[0].operation)) {
       for (const SortKey& key : sort->keys) analysis_.AddReferences(key.expression, order_columns);
@@ -99,12 +101,15 @@ class NodePusher {
       const ExpressionPtr substituted = Substitute(conjunct, aggregate.keys);
       (substituted ? pushed : conjuncts_).push_back(substituted ? substituted : conjunct);
     }
-    PushIntoChild(0, std::move(pushed));
+    PushIntoChild(0, std::move(pushed), GetGroupOrderColumns());
   }
 
-  void operator()(const Window& window) { PushIntoChild(0, TakeConjunctsOnKeys(window.partition)); }
+  void operator()(const Window& window) {
+    LimitNumberedRows(node_, conjuncts_);
+    PushIntoChild(0, TakeConjunctsOnKeys(window.partition));
+  }
   void operator()(const Distinct& distinct) {
-    PushIntoChild(0, TakeConjunctsOnKeys(distinct.keys));
+    PushIntoChild(0, TakeConjunctsOnKeys(distinct.keys), GetGroupOrderColumns());
   }
 
   void operator()(const SetOperation& operation) {
@@ -148,6 +153,10 @@ class NodePusher {
   void PushIntoChild(size_t index, Conjuncts conjuncts, const ColumnSet& order_columns = {}) {
     node_.children[index] = PushDownPredicates(std::move(node_.children[index]),
                                                std::move(conjuncts), analysis_, order_columns);
+  }
+
+  ColumnSet GetGroupOrderColumns() const {
+    return HasManyGroups(order_columns_, analysis_) ? order_columns_ : ColumnSet();
   }
 
   Conjuncts TakeConjunctsWithout(const ColumnSet& columns, Conjuncts& conjuncts) {

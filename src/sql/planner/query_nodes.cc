@@ -1,12 +1,12 @@
-// Builds the nodes that read, filter, project, sort and combine rows.
+// Builds the nodes that read, filter, project and combine rows.
 
 #include <cmath>
 
-#include "common/cluster_version.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
+#include "sql/planner/pagination.h"
 #include "sql/planner/plan_builder.h"
-#include "sql/planner/trial_plan.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 namespace {
@@ -77,7 +77,6 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
     builder.GetAnalysis().AddReferences(conjunct, columns);
   }
-  if (builder.GetAnalysis().IsTrial()) path.scan.max_entry_count = kMaxTrialEntryCount;
   Subplan plan;
   if (path.scan.index != nullptr && path.scan.index->is_global) {
     plan = BuildGlobalIndexScan(builder, source, path, columns, physical::ApplyKind::kInner,
@@ -85,6 +84,7 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   } else {
     plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
     plan.order = std::move(path.order);
+    builder.RecordEstimate(plan.node, path.range_row_count);
     plan.is_large_scan = path.estimate.cost >= kMinLargeScanCost;
     plan.row_count = path.estimate.row_count;
     builder.AddFilter(plan, path.remaining_conjuncts);
@@ -100,6 +100,11 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, analysis);
   const std::vector<Conjuncts> branches =
       SplitIndexedDisjunction(source, conjuncts, path, analysis);
+  if (!builder.GetForeignKeyPlanner().IsBuildingSteps()) {
+    builder.GetPlan().depends_on_statistics |=
+        (builder.HasSeveralScans() && !path.scan.is_point) ||
+        HasAlternativePath(source, conjuncts, request.preference, path, analysis);
+  }
   if (branches.empty()) return BuildPath(builder, source, std::move(path), request);
 
   std::vector<ColumnId> columns = source.columns;
@@ -119,7 +124,8 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   return plan;
 }
 
-// Requires: `plan` has `keys` and `kept_columns`, as far as it defines them.
+}  // namespace
+
 void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
                  ColumnSet kept_columns) {
   AddColumns(keys, kept_columns);
@@ -129,8 +135,6 @@ void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId
   builder.Gather(plan);
   builder.AddNode(plan, physical::Distinct{MakePositions(keys)});
 }
-
-}  // namespace
 
 Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
                     std::vector<ColumnId> columns) {
@@ -174,38 +178,6 @@ std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& no
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts)
     builder.GetAnalysis().AddReferences(conjunct, read_columns);
   return BuildGlobalIndexScan(builder, scan->source, path, read_columns, kind, add_operators);
-}
-
-std::vector<OrderedPosition> MakePositions(const Ordering& order) {
-  std::vector<OrderedPosition> positions;
-  for (const OrderedColumn& key : order) positions.push_back({key.column, key.order});
-  return positions;
-}
-
-Ordering MakeAscendingOrdering(std::span<const ColumnId> columns) {
-  Ordering order;
-  for (const ColumnId column : columns) order.push_back({.column = column});
-  return order;
-}
-
-Ordering ComputeOrdering(PlanBuilder& builder, Subplan& plan, const std::vector<SortKey>& keys) {
-  std::vector<ExpressionPtr> expressions;
-  expressions.reserve(keys.size());
-  for (const SortKey& key : keys) expressions.push_back(key.expression);
-  Ordering order = MakeAscendingOrdering(builder.ComputeColumns(plan, expressions));
-  for (size_t index = 0; index < keys.size(); ++index) order[index].order = keys[index].order;
-  return order;
-}
-
-void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
-             const std::optional<RowLimit>& limit) {
-  if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
-    builder.AddNode(plan, physical::Sort{MakePositions(order), limit});
-  } else if (plan.is_order_required) {
-    return;  // The further keys of a subquery's ORDER BY still decide the ties of `order`.
-  }
-  plan.order = order;
-  plan.is_order_required = true;
 }
 
 Subplan BuildNode(const Values& operation, const BuildArguments& arguments) {
@@ -308,6 +280,9 @@ Subplan BuildNode(const Project& operation, const BuildArguments& arguments) {
       continue;
     computed.push_back(column);
     builder.GetAnalysis().AddReferences(column.expression, child_request.columns);
+    if (request.preference.accepts_order_prefix &&
+        std::ranges::count(request.preference.order, column.column, &OrderedColumn::column) > 0)
+      child_request.preference.computed_keys.push_back(column);
   }
   Subplan plan = builder.Build(node.children[0], child_request);
   if (computed.empty()) return plan;
@@ -320,69 +295,16 @@ Subplan BuildNode(const Project& operation, const BuildArguments& arguments) {
   return plan;
 }
 
-// Whether `node` only filters and projects one table, on its groups.
-bool IsPlainScan(const PlanBuilder& builder, const PlanNode& node) {
-  if (std::holds_alternative<TableScan>(node.operation)) return true;
-  const auto is_self_contained = [&](const ComputedColumn& column) {
-    return builder.IsSelfContained(column.expression);
-  };
-  const auto* filter = std::get_if<Filter>(&node.operation);
-  const auto* project = std::get_if<Project>(&node.operation);
-  return ((filter != nullptr && builder.IsSelfContained(filter->condition)) ||
-          (project != nullptr && std::ranges::all_of(project->columns, is_self_contained))) &&
-         IsPlainScan(builder, node.children[0]);
-}
-
-// Returns the number of leading keys of `order` by which `plan` is sorted, or 0 if all of those are
-// constant.
-uint32_t CountPresortedKeys(const Subplan& plan, const Ordering& order) {
-  Ordering prefix;
-  uint32_t count = 0;
-  for (const OrderedColumn& key : order) {
-    prefix.push_back(key);
-    if (!SatisfiesOrder(plan.order, plan.constant_columns, prefix)) break;
-    if (!plan.constant_columns.contains(key.column)) count = prefix.size();
-  }
-  return count;
-}
-
-Subplan BuildNode(const Sort& operation, const BuildArguments& arguments) {
-  const auto& [builder, node, request] = arguments;
-  Request child_request{.columns = builder.AddReferences(node, request.columns)};
-  if (std::ranges::all_of(operation.keys,
-                          [](const SortKey& key) { return !!GetColumn(key.expression); })) {
-    for (const SortKey& key : operation.keys) {
-      child_request.preference.order.push_back({*GetColumn(key.expression), key.order});
-    }
-    child_request.preference.has_limit = request.preference.has_limit;
-    child_request.preference.accepts_order_prefix =
-        request.limit && GetActiveClusterVersion() >= 6 && IsPlainScan(builder, node.children[0]);
-  }
-  Subplan plan = builder.Build(node.children[0], child_request);
-  const Ordering order = ComputeOrdering(builder, plan, operation.keys);
-  const bool needs_sort = !SatisfiesOrder(plan.order, plan.constant_columns, order);
-  uint32_t presorted_key_count = 0;
-  if (needs_sort) {
-    if (child_request.preference.accepts_order_prefix && plan.site == Site::kDataNodes)
-      presorted_key_count = CountPresortedKeys(plan, order);
-    ColumnSet columns = request.columns;
-    for (const OrderedColumn& key : order) columns.insert(key.column);
-    plan.ForgetOrder();
-    builder.KeepColumns(plan, columns);
-  }
-  AddSort(builder, plan, order, request.limit);
-  // A sort that has moved to the coordinator gets the groups' rows in any order.
-  if (auto* sort = std::get_if<physical::Sort>(&plan.node.operation);
-      sort != nullptr && needs_sort && plan.site == Site::kDataNodes)
-    sort->presorted_key_count = presorted_key_count;
-  return plan;
-}
-
 Subplan BuildNode(const Distinct& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
-  Subplan plan =
-      builder.Build(node.children[0], {.columns = builder.AddReferences(node, request.columns),
-                                       .preference = {.order = request.preference.order}});
+  const std::optional<OrderPreference> page = PreferPageOrder(builder, node, request.preference);
+  Subplan plan = builder.Build(
+      node.children[0],
+      {.columns = builder.AddReferences(node, request.columns),
+       .preference = page.value_or(OrderPreference{.order = request.preference.order})});
+  // A required order decides which row of a group is the first.
+  if (page && !page->order.empty() && !plan.is_order_required)
+    TryKeepOrder(builder, plan, page->order);
   AddDistinct(builder, plan, builder.ComputeColumns(plan, operation.keys), request.columns);
   return plan;
 }
@@ -400,6 +322,10 @@ Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
       operation.count != nullptr || std::holds_alternative<LockRows>(node.children[0].operation);
   Request child_request{.columns = builder.AddReferences(node, request.columns),
                         .preference = {.has_limit = has_limit}};
+  if (Statistics* statistics = builder.GetAnalysis().GetStatistics()) {
+    double& row_count = child_request.preference.limit_row_count;
+    row_count = statistics->CountLimitedRows(operation).value_or(row_count);
+  }
   if (operation.count && is_repeatable && operation.tie_keys.empty())
     child_request.limit = limit.limit;
   Subplan plan = builder.Build(node.children[0], child_request);
@@ -416,16 +342,21 @@ Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
   return plan;
 }
 
+std::vector<ColumnId> SelectUsedColumns(const SetOperation& operation,
+                                        const std::vector<ColumnId>& columns,
+                                        const ColumnSet& requested_columns) {
+  std::vector<ColumnId> used;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (!operation.keeps_duplicates || requested_columns.contains(operation.columns[index]))
+      used.push_back(columns[index]);
+  }
+  return used;
+}
+
 Subplan BuildNode(const SetOperation& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const auto select_used = [&](const std::vector<ColumnId>& columns) {
-    std::vector<ColumnId> used;
-    for (size_t index = 0; index < columns.size(); ++index) {
-      if (!operation.keeps_duplicates || request.columns.contains(operation.columns[index])) {
-        used.push_back(columns[index]);
-      }
-    }
-    return used;
+    return SelectUsedColumns(operation, columns, request.columns);
   };
   // Under a LIMIT, all rows of the first operand precede those of the second, as in PostgreSQL.
   const std::optional<RowLimit> limit = operation.keeps_duplicates ? request.limit : std::nullopt;

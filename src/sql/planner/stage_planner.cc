@@ -16,6 +16,8 @@ using Operation = PhysicalNode::Operation;
 
 // Tasks join this many right rows in the time of one look-up by the coordinator.
 constexpr double kRowCountPerLookup = 64;
+constexpr double kEstimateErrorFactor =
+    16;  // By which statistics are assumed to be too low at most.
 
 void AddNode(StagePlan& stage, Operation operation, std::vector<ColumnId> columns) {
   PhysicalNode node{.operation = std::move(operation), .columns = std::move(columns)};
@@ -210,6 +212,7 @@ class StagePlanner {
   }
 
   Plan PlanOperation(const physical::Sort& sort, const PhysicalNode& node) const {
+    if (sort.presorted_key_count > 0) return std::nullopt;
     Plan stage = PlanTree(node.children[0]);
     if (!stage || (stage->order.is_lost && stage->order.is_required)) return std::nullopt;
     stage->order = {.keys = ExtendOrder(sort.keys, stage->order.keys), .is_required = true};
@@ -325,6 +328,10 @@ class StagePlanner {
     Plan right = left ? PlanTree(node.children[1]) : std::nullopt;
     if (!right || (has_lookups && left->row_count * kRowCountPerLookup < right->row_count))
       return std::nullopt;
+    const double estimated_left_count = left_node.GetEstimatedRowCount();
+    if (has_lookups && estimated_left_count >= 0 &&
+        estimated_left_count * kEstimateErrorFactor * kRowCountPerLookup < right->row_count)
+      return std::nullopt;
     // A condition may leave so few left rows that reading them again for look-ups is cheaper.
     const bool counts_left_rows =
         has_lookups && left->inputs.empty() && left->row_count <= 2 * right->row_count;
@@ -402,8 +409,9 @@ class StagePlanner {
 
 bool ReadsAllInputFirst(const PhysicalNode& node) {
   const auto* aggregate = std::get_if<physical::Aggregate>(&node.operation);
+  const auto* sort = std::get_if<physical::Sort>(&node.operation);
   return aggregate != nullptr ? aggregate->keys.empty() || !aggregate->is_input_sorted
-                              : std::holds_alternative<physical::Sort>(node.operation);
+                              : sort != nullptr && sort->presorted_key_count == 0;
 }
 
 std::optional<StagePlan> PlanStages(const PhysicalNode& root, const StagePlanningContext& context) {

@@ -41,15 +41,16 @@ constexpr Report kReports[] = {
      "600,0"},
 };
 
-// The further entries make a trial give up on one group, while the others return their rows.
-constexpr std::string_view kTrialSchema = R"(
+// The further entries make the table large enough for statistics, and are all on one group.
+constexpr std::string_view kSampledSchema = R"(
   ALTER TABLE entries ADD deleted_at int, ADD archived_at int;
   CREATE INDEX ON entries (deleted_at);
   CREATE INDEX ON entries (archived_at);
   INSERT INTO entries SELECT 0, g, NULL, 0, NULL, 1 FROM generate_series(600, 2699) g
 )";
-constexpr Report kTrialReports[] = {
+constexpr Report kSampledReports[] = {
     {"SELECT count(*), sum(amount) FROM entries WHERE archived_at IS NULL", "600,0"},
+    {"SELECT count(*) FROM entries WHERE archived_at = 2", "0"},
     {"SELECT count(*), sum(amount) FROM entries WHERE deleted_at IS NULL", "2700,0"},
 };
 
@@ -130,27 +131,26 @@ TEST(RandomParallelReportTest, ReadsOneSnapshotUnderFaults) {
   fmt::print("totals: {}\n", counts);
 }
 
-void CreateTrialTables(SqlCluster& cluster) {
+void CreateSampledTables(SqlCluster& cluster) {
   const std::unique_ptr<SqlClient> client = cluster.LogIn();
-  ASSERT_THAT(client->RunQuery(fmt::format("{};{}", kSchema, kTrialSchema)),
+  ASSERT_THAT(client->RunQuery(fmt::format("{};{}", kSchema, kSampledSchema)),
               testing::EndsWith("INSERT 0 2100;Z;"));
-  if (GetActiveClusterVersion() < 6) return;  // The same reports then have plain plans.
-  const auto explain = [&](std::string_view command, const Report& report) {
-    return client->RunQuery(fmt::format("{} {}", command, report.text));
+  if (GetActiveClusterVersion() < 6) return;  // The same reports then have generic plans.
+  const auto explain = [&](const Report& report) {
+    return client->RunQuery(fmt::format("EXPLAIN {}", report.text));
   };
-  ASSERT_THAT(explain("EXPLAIN ANALYZE", kTrialReports[0]), testing::HasSubstr("CTE trial"));
-  ASSERT_THAT(explain("EXPLAIN", kTrialReports[1]), testing::HasSubstr("CTE trial"));
-  ASSERT_THAT(explain("EXPLAIN ANALYZE", kTrialReports[1]), testing::HasSubstr("Table Scan"));
+  ASSERT_THAT(explain(kSampledReports[1]), testing::HasSubstr("Index Scan"));
+  ASSERT_THAT(explain(kSampledReports[2]), testing::HasSubstr("Table Scan"));
 }
 
-TEST(RandomTrialTest, ReadsOneSnapshotUnderFaults) {
+TEST(RandomStatisticsTest, SamplingFailsNoReportUnderFaults) {
   EventCounts counts;
   ForEachSeed(3, [&](uint64_t seed) {
     SCOPED_TRACE(seed);
     SqlCluster cluster(GenerateClusterOptions(seed));
     FaultInjector faults(cluster.deployment);
-    ASSERT_NO_FATAL_FAILURE(CreateTrialTables(cluster));
-    ReportWorkload workload(cluster, counts, kTrialReports);
+    ASSERT_NO_FATAL_FAILURE(CreateSampledTables(cluster));
+    ReportWorkload workload(cluster, counts, kSampledReports);
     InjectRandomFaults(cluster, faults, counts, /*gap_factor=*/4);
     EXPECT_TRUE(workload.FinishClients());
   });

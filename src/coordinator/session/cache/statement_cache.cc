@@ -152,7 +152,7 @@ void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
 
 Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
     const PlanningInputs& inputs, const sql::RowCounts& row_counts,
-    const sql::PlannerOptions& options) const {
+    const sql::PlannerOptions& options, sql::Specialization* specialization) const {
   // The charge of a large text includes a part for the plan of each statement.
   PlanningScope scope(memory_charge_ != nullptr
                           ? memory_charge_->GetSize() * node_->text_size / std::ssize(*text_)
@@ -182,8 +182,11 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .relation_uses = std::move(bound.relation_uses),
       .row_counts = sql::SelectRowCounts(bound.statement, row_counts),
       .min_parallel_row_count = options.min_parallel_row_count});
+  if (specialization == nullptr && !copy && GetActiveClusterVersion() >= 6)
+    planned->scanned_tables =
+        sql::ListScannedTables(bound.statement, *inputs.catalog, inputs.access);
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
-                                                     planned->row_counts, options));
+                                                     planned->row_counts, options, specialization));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->output_argument_indexes = std::move(bound.output_argument_indexes);
   planned->routine_use = sql::GetRoutineUse(*planned->plan);

@@ -17,8 +17,14 @@
 #include "sql/binder/binder.h"
 #include "sql/executor/request_pattern.h"
 #include "sql/planner/row_counts.h"
+#include "sql/planner/table_sample.h"
+#include "sql/planner/value_tests.h"
 
 namespace snapshard {
+
+namespace sql {
+struct Specialization;
+}
 
 // The columns of a statement that returns rows.
 struct ResultDescription {
@@ -61,6 +67,20 @@ class PlanMemory {
   MemoryCharge charge_;
 };
 
+struct PlannedStatement;
+
+// See query/plan_variants.h.
+struct PlanVariant {
+  sql::ValueTests tests;
+  uint32_t min_parallel_row_count = 0;
+  std::shared_ptr<const PlannedStatement> planned;  // Null if the generic plan must run.
+};
+
+struct PlanVariants {
+  std::vector<std::weak_ptr<const sql::TableSample>> samples;  // One for each scanned table.
+  std::vector<PlanVariant> entries;                            // The most recently used is first.
+};
+
 struct PlannedStatement {
   bool IsValidFor(const std::shared_ptr<const sql::Catalog>& current_catalog,
                   const sql::AccessContext& current_access) const {
@@ -97,7 +117,9 @@ struct PlannedStatement {
   std::vector<sql::RelationUse> relation_uses;
   sql::RowCounts row_counts;            // It is replaced when one of them changes, but stays valid.
   uint32_t min_parallel_row_count = 0;  // The same, unless `row_counts` is empty.
-  std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
+  std::vector<sql::ScannedTable> scanned_tables;  // Without samples. Empty in a variant.
+  mutable PlanVariants variants;                  // Used only on the loop.
+  std::unique_ptr<const PlanMemory> memory;       // Null below PlanMemory::kMinSize.
 };
 
 // One statement and its most recently used plans.
@@ -139,7 +161,7 @@ class ParsedStatement {
   // stoppable_job.h.
   Result<std::shared_ptr<const PlannedStatement>> CreatePlan(
       const PlanningInputs& inputs, const sql::RowCounts& row_counts,
-      const sql::PlannerOptions& options) const;
+      const sql::PlannerOptions& options, sql::Specialization* specialization = nullptr) const;
 
  private:
   std::shared_ptr<const std::string> text_;

@@ -9,6 +9,7 @@
 #include "coordinator/session/cache/literal_extractor.h"
 #include "coordinator/session/cache/routine_cache.h"
 #include "coordinator/session/cache/row_count_cache.h"
+#include "coordinator/session/cache/sample_cache.h"
 #include "coordinator/session/cache/statement_cache.h"
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/background_thread.h"
@@ -48,6 +49,7 @@ class SessionHost {
   // The cache of any other database lasts as long as it has a user.
   std::shared_ptr<CatalogCache> ShareCatalogCache(ObjectId database_id);
   RowCountCache& GetRowCountCache() { return row_count_cache_; }
+  SampleCache& GetSampleCache() { return sample_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
   LatencyRecorder& GetLatencyRecorder() { return latency_recorder_; }
@@ -79,6 +81,7 @@ class SessionHost {
   std::map<ObjectId, std::weak_ptr<CatalogCache>> catalog_caches_;
   std::shared_ptr<CatalogCache> catalog_cache_ = ShareCatalogCache(sql::kDatabaseId);
   RowCountCache row_count_cache_{environment_.loop, transaction_service_};
+  SampleCache sample_cache_{environment_.loop, transaction_service_};
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};

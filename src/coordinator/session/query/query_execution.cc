@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/stoppable_job.h"
+#include "coordinator/session/query/plan_variants.h"
 #include "coordinator/session/query/restartable_execution.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/state/latest_privileges.h"
@@ -19,8 +20,6 @@ namespace {
 
 namespace ast = sql::ast;
 
-constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseconds.
-
 std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 7> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE",
                                                       "MERGE",  "CALL",   "DO"};
@@ -30,11 +29,6 @@ std::string_view GetCommandName(sql::CommandKind command) {
 const std::shared_ptr<const sql::Catalog>& GetPlanningCatalog(SessionState& session,
                                                               const PreparedStatement& prepared) {
   return prepared.pinned_catalog != nullptr ? prepared.pinned_catalog : session.block.GetCatalog();
-}
-
-sql::PlannerOptions GetPlannerOptions(SessionState& session) {
-  return {.group_count = session.host.GetRowCountCache().GetGroupCount(),
-          .min_parallel_row_count = session.variables.GetValues().min_parallel_row_count};
 }
 
 Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
@@ -249,6 +243,7 @@ bool IsRestartable(const TransactionBlock& block, const PlannedStatement& plan) 
 }
 
 std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedStatement& plan,
+                                          std::shared_ptr<const sql::ExecutablePlan> variant,
                                           const ExecutionOptions& options,
                                           bool has_current_snapshot) {
   Transaction& transaction = session.block.GetTransaction();
@@ -259,7 +254,7 @@ std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedSt
     retained_snapshot =
         options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
   return sql::Execution::Start(
-      plan.plan,
+      variant != nullptr ? std::move(variant) : plan.plan,
       {.transaction = transaction,
        .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
        .context = session.GetEvaluationContext(options.parameters),
@@ -303,6 +298,11 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanRestart(
 }
 
 }  // namespace
+
+sql::PlannerOptions GetPlannerOptions(SessionState& session) {
+  return {.group_count = session.host.GetRowCountCache().GetGroupCount(),
+          .min_parallel_row_count = session.variables.GetValues().min_parallel_row_count};
+}
 
 void RecordBindVisibility(SessionState& session) {
   session.portals.VisitUnstartedPortals([&](Portal& portal) {
@@ -481,6 +481,11 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
       ((!plan.view_ids.empty() || !session.running_routine_ids.empty()) &&
        !session.IsOuterRoleAdministrator()))
     CO_RETURN_IF_ERROR(co_await CheckLatestPrivileges(session, prepared));
+  std::shared_ptr<const sql::ExecutablePlan> variant;
+  if (!plan.scanned_tables.empty() && (plan.plan->depends_on_statistics ||
+                                       options.is_explained_only || options.collects_statistics)) {
+    CO_ASSIGN_OR_RETURN(variant, co_await ChoosePlanVariant(session, prepared, options.parameters));
+  }
   for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
   for (const ObjectId id : plan.domain_ids) session.block.RecordDefinitionUse(id);
   if (plan.acquires_locks) {
@@ -500,10 +505,10 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
       session.block.UsesStatementSnapshots() || !session.block.HasRunQueryOrDdl();
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   if (!IsRestartable(session.block, plan))
-    co_return StartPlan(session, plan, options, has_current_snapshot);
+    co_return StartPlan(session, plan, std::move(variant), options, has_current_snapshot);
   co_return StartRestartableExecution(
       session, prepared.plan,
-      [&session, options, first_plan = &plan](const PlannedStatement& run_plan) {
+      [&session, options, variant, first_plan = &plan](const PlannedStatement& run_plan) {
         if (options.row_source != nullptr) options.row_source->Rewind();
         ExecutionOptions run_options = options;
         sql::Row parameters;
@@ -511,7 +516,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
           parameters = UpdateParameters(session.GetCatalog(), *first_plan, options.parameters);
           run_options.parameters = parameters;
         }
-        return StartPlan(session, run_plan, run_options, /*has_current_snapshot=*/true);
+        return StartPlan(session, run_plan, &run_plan == first_plan ? variant : nullptr,
+                         run_options, /*has_current_snapshot=*/true);
       },
       [&session, &prepared] { return PlanRestart(session, prepared); });
 }

@@ -13,6 +13,10 @@ namespace snapshard {
 // does not serve those of all sessions.
 inline constexpr size_t kMinPacedTextSize = 4096;
 
+inline constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseconds.
+
+sql::PlannerOptions GetPlannerOptions(SessionState& session);
+
 // Where a statement stands in its transaction.
 struct StatementPosition {
   // The transaction commits right after it.

@@ -386,7 +386,10 @@ class UtilityRunner {
     if (statement.command_tag == "VACUUM" && (block_.IsInBlock() || position_.has_other_statements))
       co_return MakeError(sql_state::kActiveSqlTransaction,
                           "VACUUM cannot run inside a transaction block");
-    if (statement.command_tag != "CHECKPOINT") session_.host.GetRowCountCache().ClearCounts();
+    if (statement.command_tag != "CHECKPOINT") {
+      session_.host.GetRowCountCache().ClearCounts();
+      session_.host.GetSampleCache().ClearSamples();
+    }
     for (size_t index = 0; index < statement.tables.size(); ++index) {
       CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
       CO_ASSIGN_OR_RETURN(const sql::Relation relation,

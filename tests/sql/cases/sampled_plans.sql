@@ -1,4 +1,4 @@
--- A trial reads at most 2,048 entries on each group. These conditions match fewer, or far more.
+-- These conditions match a few rows or most rows, so statistics choose an index or a table scan.
 CREATE TABLE orders (id int PRIMARY KEY, deleted_at int, paid_at int, region int, code text);
 CREATE INDEX ON orders (deleted_at);
 CREATE INDEX ON orders (paid_at DESC);
@@ -22,7 +22,7 @@ PREPARE find_labels(text) AS SELECT id FROM labels WHERE label LIKE $1;
 EXECUTE find_labels(${prefix} || '%');
 SELECT id FROM labels WHERE label LIKE ${prefix} || left(current_user, 0) || '%';
 
--- A trial that gives up leaves its transaction intact, also in a cursor and in a routine.
+-- Sampling leaves a transaction intact, also in a cursor and in a routine.
 -- let isolation: READ COMMITTED ; REPEATABLE READ ; SERIALIZABLE
 BEGIN ISOLATION LEVEL ${isolation}; UPDATE orders SET region = region + 1 WHERE id = 7; SELECT sum(region) FROM orders WHERE deleted_at IS NULL; DELETE FROM orders WHERE id = 8; COMMIT; SELECT sum(region) FROM orders WHERE deleted_at IS NULL;
 BEGIN;

@@ -1,0 +1,110 @@
+"""Statistics and the values of parameters choose the plans of a large table."""
+
+import re
+
+import pytest
+
+from support.cluster import wait_until
+
+ROW_COUNT = 30000
+
+
+def explain_query(connection, query, parameters=None):
+    return "\n".join(line for (line,) in connection.execute(f"EXPLAIN {query}", parameters))
+
+
+def list_indexes(connection, query, parameters=None):
+    return re.findall(r"using (\w+)", explain_query(connection, query, parameters))
+
+
+def estimate_rows(connection, query):
+    return int(re.search(r"estimated rows=(\d+)", explain_query(connection, query))[1])
+
+
+def wait_for_sample(connection, table):
+    wait_until(lambda: "estimated" in explain_query(connection, f"SELECT FROM {table}"))
+
+
+@pytest.fixture
+def orders(connection):
+    connection.execute(f"""
+        DROP TABLE IF EXISTS orders CASCADE;
+        CREATE TABLE orders (id int PRIMARY KEY, region int, customer_id int, day int, state text);
+        INSERT INTO orders SELECT g, 1, CASE WHEN g % 2 = 0 THEN 0 WHEN g > 9 THEN g % 5000 END,
+            g / 30, CASE WHEN g % 10000 = 0 THEN 'open' ELSE 'paid' END
+        FROM generate_series(1, {ROW_COUNT}) g;
+        CREATE INDEX by_region ON orders (region);
+        CREATE INDEX by_customer ON orders (customer_id);
+        CREATE INDEX by_day ON orders (day);
+        CREATE INDEX open_orders ON orders (id) WHERE state = 'open'""")
+    wait_for_sample(connection, "orders")
+    return connection
+
+
+def test_estimates_and_indexes_follow_the_values(orders):
+    for condition, row_count, indexes in [
+        ("region = 1", ROW_COUNT, []),
+        ("customer_id = 0", ROW_COUNT / 2, []),
+        ("region = 1 AND customer_id = 77", 6, ["by_customer"]),
+        ("customer_id = 0 AND day = 500", 15, ["by_day"]),
+        ("day BETWEEN 100 AND 109", 300, ["by_day"]),
+        ("day > 100", 27000, []),
+        ("customer_id IS NOT NULL", ROW_COUNT, []),
+    ]:
+        query = f"SELECT state FROM orders WHERE {condition}"
+        assert list_indexes(orders, query) == indexes, condition
+        assert row_count / 4 <= estimate_rows(orders, query) <= row_count * 4, condition
+
+
+def test_each_execution_gets_the_plan_for_its_parameters(orders):
+    query = ("SELECT count(*) FROM orders "
+             "WHERE state = %(state)s AND (%(id)s::int IS NULL OR customer_id = %(id)s)")
+    for state, customer_id, indexes, row_count in 2 * [
+        ("open", None, ["open_orders"], 3),
+        ("paid", None, [], ROW_COUNT - 3),
+        ("paid", 77, ["by_customer"], 6),
+        ("paid", 0, [], ROW_COUNT / 2 - 3),
+    ]:
+        parameters = {"state": state, "id": customer_id}
+        assert list_indexes(orders, query, parameters) == indexes, parameters
+        assert orders.execute(query, parameters, prepare=True).fetchone() == (row_count,)
+
+
+def test_analyze_replaces_the_sample(orders):
+    query = "SELECT state FROM orders WHERE region = 1"
+    orders.execute("UPDATE orders SET region = id; ANALYZE orders")
+    wait_for_sample(orders, "orders")
+    assert list_indexes(orders, query) == ["by_region"]
+    assert estimate_rows(orders, query) < 20
+
+
+def test_sample_follows_a_growing_table(connection):
+    connection.execute("CREATE TABLE events (id int PRIMARY KEY, kind int)")
+    connection.execute("CREATE INDEX by_kind ON events (kind)")
+    query = "SELECT id FROM events WHERE kind = 1"
+    assert list_indexes(connection, query) == ["by_kind"]
+    connection.execute("INSERT INTO events SELECT g, 1 FROM generate_series(1, 5000) g")
+    wait_until(lambda: not list_indexes(connection, query))
+
+
+@pytest.mark.parametrize("restriction, relation", [
+    ("CREATE VIEW own_orders AS SELECT * FROM orders WHERE id = region; "
+     "GRANT SELECT ON own_orders TO {role}", "own_orders"),
+    ("GRANT SELECT ON orders TO {role}; ALTER TABLE orders ENABLE ROW LEVEL SECURITY; "
+     "CREATE POLICY own ON orders USING (id = region)", "orders"),
+], ids=["view", "policy"])
+def test_plan_reveals_no_hidden_value(orders, restriction, relation):
+    role = f"reader_of_{relation}"
+    orders.execute(f"CREATE ROLE {role}")
+    orders.execute(restriction.format(role=role))
+
+    def list_plans():
+        return {re.sub(r"(customer_id =|day <) \S+", "", explain_query(
+                    orders, f"SELECT id FROM {relation} WHERE {column} {value}"))
+                for column in ("customer_id =", "day <") for value in (0, 77, 99999)}
+
+    if relation == "orders":
+        assert len(list_plans()) > 2
+    orders.execute(f"SET ROLE {role}")
+    plans = list_plans()
+    assert len(plans) == 2 and all("estimated" in plan for plan in plans)
