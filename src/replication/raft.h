@@ -214,6 +214,7 @@ class Raft {
     bool may_repair = false;
     ErasureProgress erasure;
     Duration heartbeat_deadline{};
+    Duration hello_deadline{};
     Duration reply_time{};
     Duration answer_time{};  // Of its last reply or rejection, or else of this Progress's creation.
     LagLimit lag_limit;
@@ -296,6 +297,7 @@ class Raft {
   void WithholdUncommittedEntries(const Peer& peer, std::vector<EntryView>& entries) const;
   bool IsStandbyCurrent(const Peer& peer) const;
   std::optional<VoterRemoval> ChooseVoters();
+  void AnnounceGenerations(Peer& peer);
   void UpdateVoters();
 
   // raft_placement.cc

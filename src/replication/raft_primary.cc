@@ -96,11 +96,7 @@ void Raft::ProducePrimaryBatch() {
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
     SendEntries(peer);
-    if (now_ < peer.progress.heartbeat_deadline) continue;
-    SendAppend(peer, {});
-    if (peer.is_connected && !IsVoter(peer.index) &&
-        peer.last_hello.generations != state_.generations)
-      SendHello(peer, /*needs_reply=*/true);
+    if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
 }

@@ -61,8 +61,18 @@ std::optional<VoterRemoval> Raft::ChooseVoters() {
   return VoterRemoval{peer.index, /*is_joint=*/can_join};
 }
 
+// The reply shows that the non-voter has saved them.
+void Raft::AnnounceGenerations(Peer& peer) {
+  if (!peer.is_connected || peer.last_hello.generations == state_.generations ||
+      now_ < peer.progress.hello_deadline)
+    return;
+  peer.progress.hello_deadline = now_ + kHeartbeatInterval;
+  SendHello(peer, /*needs_reply=*/true);
+}
+
 void Raft::UpdateVoters() {
   const LogPosition last = log_.GetLast();
+  if (last.removal) AnnounceGenerations(GetPeer(last.removal->member_index));
   // Both the previous change and an entry of this term must be committed.
   if (log_.GetRunStartIndex(last.index) > commit_index_) return;
   const std::optional<VoterRemoval> removal = ChooseVoters();

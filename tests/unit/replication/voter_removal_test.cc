@@ -116,6 +116,21 @@ TEST_F(VoterRemovalTest, ReplacedVoterRecoversFromTheOtherOne) {
   EXPECT_EQ(GetLog(2).GetEpoch().member_generations[0], 1);
 }
 
+TEST_F(VoterRemovalTest, NonVoterReturnsUnderLoadAfterAReplacementDuringItsCatchUp) {
+  Restart(2);
+  group_.GetMember(2)->SetBacklogged(true);
+  group_.simulation.RunFor(2s);
+  group_.GetNode(1).Kill();
+  group_.deployment.ReplaceMember(group_.GetNode(1).GetId());
+  ExpectRecovery(1);
+  ASSERT_EQ(GetNonVoters(0), "100");
+  group_.GetMember(2)->SetBacklogged(false);
+  for (const Duration deadline = group_.simulation.GetTime() + 2s;
+       group_.simulation.GetTime() < deadline;)
+    ASSERT_TRUE(group_.Commit(1));
+  EXPECT_EQ(GetNonVoters(2), "000");
+}
+
 TEST_F(VoterRemovalTest, NonVoterReturnsAndThenStandsInForThePrimary) {
   Restart(2);
   ASSERT_TRUE(group_.simulation.RunUntil(
