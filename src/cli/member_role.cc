@@ -12,13 +12,13 @@
 #include "cluster/data_directory.h"
 #include "cluster/machine_share.h"
 #include "common/logging.h"
+#include "coordinator/session/session_server.h"
 #include "datanode/data_node.h"
 #include "datanode/replica_reader.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
 #include "runtime/pacing_policy.h"
 #include "sql/executor/catalog_bucket_resolver.h"
-#include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
 
@@ -83,7 +83,7 @@ class MemberRole final : public Role {
           .create_bucket_resolver = sql::CreateBucketResolver,
           .scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
       ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,
-                                                  sql::DecodeFragment, node_options));
+                                                  CreateDataNodeDecoder(), node_options));
     }
     administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();

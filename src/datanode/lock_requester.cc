@@ -1,5 +1,7 @@
 #include "datanode/lock_requester.h"
 
+#include "txn/call_access.h"
+
 namespace snapshard::datanode {
 namespace {
 
@@ -41,7 +43,9 @@ Status LockTimeout::CheckExpiry() const {
 bool LockRequester::IsEligibleForChains() const {
   const data_protocol::Execute& message = request_.GetMessage();
   const LocalTransaction& transaction = GetTransaction();
+  const CallFragment* call = request_.FindCall();
   return message.locks_first && !message.is_read_committed && !message.is_dry_run &&
+         (call == nullptr || call->JoinsChains()) &&
          !request_.GetReadTracker().HasRecordedUnlockedRead() &&
          (transaction.owner.acquisitions.GetSize() + transaction.claims.acquisitions.GetSize() <
           CommitChains::kMaxLockCount);

@@ -33,6 +33,7 @@ class ReadTracker {
   bool HasSeveralKeys() const { return has_several_keys_; }
 
   void RequireRestart() { has_outdated_key_ = true; }
+  bool HasOutdatedKey() const { return has_outdated_key_; }
   // Whether the reads are outdated, but would not be if the request ran again with its locks.
   bool NeedsRestart() const { return has_outdated_key_ && !has_unlocked_read_; }
 

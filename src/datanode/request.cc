@@ -2,6 +2,7 @@
 
 #include "common/metrics.h"
 #include "common/query_memory.h"
+#include "datanode/call_run.h"
 #include "datanode/dry_run_access.h"
 #include "datanode/group_resizer.h"
 #include "datanode/increment_prepare.h"
@@ -16,7 +17,6 @@ namespace {
 
 constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxChunkPartSize = size_t{512} << 10;
-constexpr int kMaxRestartCount = 8;
 
 Counter status_query_counter(
     "data_status_queries_total",
@@ -34,6 +34,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
                            std::shared_ptr<const Fragment> fragment) {
   message_ = message;
   fragment_ = std::move(fragment);
+  call_ = fragment_->FindCall();
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
   if (context_.state.CanServeMap(message.map_version, message.source_groups))
@@ -256,6 +257,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     initial_acquisition_count_ = transaction_->owner.acquisitions.GetSize();
     initial_increment_count_ = transaction_->increments.entries.size();
   }
+  if (call_ != nullptr) co_return co_await RunCall(*this, arguments);
   RecordingAccess recording_access(*access, access_recorder_);
   if (message_.is_serializable) access = &recording_access;
   int remaining_restart_count = kMaxRestartCount;
@@ -266,18 +268,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
                           fragment_->Start(arguments, message_.skipped_row_count, *access));
     }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
-    co_await ResumeOnLoop();
-    const bool has_unknown_writers = !snapshot_->TakeUnknownIds().empty();
-    CHECK(!has_unknown_writers || !chunk.IsOk());
-    for (const TransactionId writer_id : request_access.TakeUndecidedWriterIds()) {
-      if (snapshot_->GetStatus(writer_id) == WriterStatus::kUnknown)
-        co_await ResolveStatuses(message_.snapshot.version, std::vector{writer_id});
-      if (snapshot_->GetStatus(writer_id) == WriterStatus::kFinished)
-        co_await context_.transactions.WaitForDecision(writer_id);
-    }
-    CO_RETURN_IF_ERROR(fatal_error_);
-    // A snapshot that is retained now was retained during every read so far.
-    CO_RETURN_IF_ERROR(CheckSnapshotRetention());
+    CO_RETURN_IF_ERROR(co_await ValidateChunk(request_access, !chunk.IsOk()));
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
     if (read_tracker_.NeedsRestart() && CanRunAgain() && remaining_restart_count-- > 0) {
       transaction_->writes.Truncate(initial_write_count_);
@@ -296,6 +287,21 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     // A slice that the worker has read fills several chunks, which would be encoded on the loop.
     if (has_used_scan_worker_) co_await ResumeOnWorker(context_.scan_worker);
   }
+}
+
+Task<Status> Request::ValidateChunk(RequestAccess& access, bool has_failed) {
+  co_await ResumeOnLoop();
+  const bool has_unknown_writers = !snapshot_->TakeUnknownIds().empty();
+  CHECK(!has_unknown_writers || has_failed);
+  for (const TransactionId writer_id : access.TakeUndecidedWriterIds()) {
+    if (snapshot_->GetStatus(writer_id) == WriterStatus::kUnknown)
+      co_await ResolveStatuses(message_.snapshot.version, std::vector{writer_id});
+    if (snapshot_->GetStatus(writer_id) == WriterStatus::kFinished)
+      co_await context_.transactions.WaitForDecision(writer_id);
+  }
+  CO_RETURN_IF_ERROR(fatal_error_);
+  // A snapshot that is retained now was retained during every read so far.
+  co_return CheckSnapshotRetention();
 }
 
 Task<Status> Request::SendLeadingParts(std::string& bytes) {

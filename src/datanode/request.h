@@ -15,6 +15,8 @@
 
 namespace snapshard::datanode {
 
+class RequestAccess;
+
 // The link on which a request arrived.
 class RequestOwner {
  public:
@@ -41,6 +43,9 @@ class RequestOwner {
 // owner releases it at any time after Cancel(); a worker that runs it keeps it alive until then.
 class Request final : public TransactionUser, public std::enable_shared_from_this<Request> {
  public:
+  // A fragment runs again if it has locked a newer version of a row that it had read.
+  static constexpr int kMaxRestartCount = 8;
+
   Request(PrimaryContext& context, RequestOwner& owner, data_protocol::RequestId request_id)
       : context_(context), owner_(owner), request_id_(request_id), signal_(GetLoop()) {}
 
@@ -96,6 +101,17 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
+  // Returns null unless the request is a delegated call.
+  const CallFragment* FindCall() const { return call_; }
+  // Makes GetMessage() describe one fragment of that call.
+  void SetCommand(CommandId command_id, CommandId read_command_offset, bool acquires_locks) {
+    message_.command_id = command_id;
+    message_.read_command_offset = read_command_offset;
+    message_.acquires_locks = acquires_locks;
+  }
+  // Follows each chunk that a fragment has produced with `access`, and returns to the loop's
+  // thread. An error replaces the chunk.
+  Task<Status> ValidateChunk(RequestAccess& access, bool has_failed);
   // Whether this run of the fragment belongs to the transaction's trial.
   bool IsInTrial() const { return is_in_trial_; }
   bool CanStartTrial() const {
@@ -174,6 +190,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   data_protocol::Execute message_;
   std::string argument_copy_;                 // Only if the fragment may start later or again.
   std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
+  const CallFragment* call_ = nullptr;        // Of `fragment_`.
   std::optional<GroupSnapshot> snapshot_;
   std::shared_ptr<const BucketSet> buckets_;
   LocalTransaction* transaction_ = nullptr;

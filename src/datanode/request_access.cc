@@ -375,7 +375,8 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
 }
 
 void RequestAccess::UndoLock(std::string_view key, LockMode mode) {
-  if (!request_.GetMessage().acquires_locks) return;
+  // The commands of a call have no CommandStart, and its locks end with its request's commit.
+  if (!request_.GetMessage().acquires_locks || request_.FindCall() != nullptr) return;
   LocalTransaction& transaction = *request_.GetTransaction();
   LockTable& locks = context_.transactions.GetLocks();
   if (request_.IsInTrial()) {

@@ -250,6 +250,21 @@ ChangeSample VersionOverlay::SampleVersions(const KeyRange& range) const {
   return sample;
 }
 
+bool VersionOverlay::MayHaveInvisibleVersion(
+    const KeyRange& range, absl::FunctionRef<bool(TransactionId)> is_visible) const {
+  constexpr size_t kMaxVersionCount = 4096;  // It runs on the event loop.
+  if (HasDeferredChunks()) return true;
+  size_t version_count = 0;
+  for (auto entry = entries_.lower_bound(Key(range.begin));
+       entry != entries_.end() && entry->key.GetBytes() < range.end; ++entry) {
+    const WriteSet& write_set = *entry->write_set;
+    if (++version_count > kMaxVersionCount || (write_set.outcome != TransactionOutcome::kAborted &&
+                                               !is_visible(write_set.transaction_id)))
+      return true;
+  }
+  return false;
+}
+
 bool VersionOverlay::HasVersionIn(const KeyRange& range) const {
   if (HasDeferredChunks()) return true;
   const auto entry = entries_.lower_bound(Key(range.begin));

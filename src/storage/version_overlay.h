@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -67,6 +68,11 @@ class VersionOverlay {
 
   // Samples the prepared or committed versions among the first indexed ones of `range`.
   ChangeSample SampleVersions(const KeyRange& range) const;
+
+  // Whether `range` may have a prepared or committed version whose writer fails `is_visible`. It
+  // examines a bounded number of versions, and returns true if there are more.
+  bool MayHaveInvisibleVersion(const KeyRange& range,
+                               absl::FunctionRef<bool(TransactionId)> is_visible) const;
 
   // Also true while HasDeferredChunks().
   bool HasVersionIn(const KeyRange& range) const;

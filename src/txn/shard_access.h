@@ -147,6 +147,8 @@ class FragmentExecution {
   virtual Task<Result<ResultChunk>> ProduceChunk() = 0;
 };
 
+class CallFragment;
+
 // The part of a plan that runs on a data node. Immutable.
 class Fragment {
  public:
@@ -159,6 +161,8 @@ class Fragment {
   virtual Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
                                                            uint64_t skipped_row_count,
                                                            ShardAccess& access) const = 0;
+  // Returns null unless it is a delegated call (txn/call_access.h), which replaces Start().
+  virtual const CallFragment* FindCall() const { return nullptr; }
 };
 
 using FragmentDecoder = Function<Result<std::shared_ptr<const Fragment>>(std::string_view)>;

@@ -141,19 +141,12 @@ class RestartableStatement {
       Status outcome, std::optional<DefinitionVersions> irreversible_definitions) = 0;
 };
 
-// A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
-// Commit() aborts it.
-class Transaction {
+// The part of a transaction that the execution of a plan uses.
+class StatementTransaction {
  public:
-  virtual ~Transaction() = default;
+  virtual ~StatementTransaction() = default;
 
-  virtual const Snapshot& GetSnapshot() const = 0;
-  // The committed catalog as of the snapshot.
-  virtual const std::shared_ptr<const CatalogImage>& GetCatalog() const = 0;
   virtual TransactionId GetId() const = 0;
-  // Records that the client may learn the ID. The outcome is then recorded before Commit() returns
-  // even without writes, and CanRetry() is false. Requires: the transaction is not one-shot.
-  virtual void ExposeId() = 0;
 
   // Returns the map of `retained_snapshot`, or for null that of the transaction's snapshot.
   virtual std::shared_ptr<const BucketMap> GetBucketMap(
@@ -173,13 +166,45 @@ class Transaction {
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
   // The bytes of all transactions that wait to be sent on the link to `group`.
   virtual size_t GetQueuedRequestSize(GroupId /*group*/) const { return 0; }
+  // Takes a second snapshot, with every commit that was recorded before this call, for integrity
+  // checks that must also see rows committed since the transaction began. Later requests with
+  // NOWAIT or SKIP LOCKED ignore the locks of those commits.
+  virtual Task<Status> TakeLatestSnapshot() = 0;
+
+  // Whether WaitForTables() would return OK at once.
+  virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
+  // Waits for the table locks of others that exclude `accesses`. Fails with 40001 if they rely on
+  // an outdated definition, or read what was changed between the snapshot and one of the own locks.
+  virtual Task<Status> WaitForTables(const TableAccessSet& accesses) = 0;
+  // Directly follows the success of one of these, and precedes the requests of each plan. The
+  // commit is validated by these records, so their catalog may be older than the snapshot.
+  virtual void RecordTableAccess(const TableAccess& access) = 0;
+
+  // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
+  virtual Task<Status> RunComputation(Task<Status> task) = 0;
+  // Precedes a 40001 that the caller raises itself, and that a reservation of `row` would prevent.
+  virtual void RecordContendedRow(const ContendedRow& /*row*/) {}
+};
+
+// A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
+// Commit() aborts it.
+class Transaction : public StatementTransaction {
+ public:
+  virtual const Snapshot& GetSnapshot() const = 0;
+  // The committed catalog as of the snapshot.
+  virtual const std::shared_ptr<const CatalogImage>& GetCatalog() const = 0;
+  // Records that the client may learn the ID. The outcome is then recorded before Commit() returns
+  // even without writes, and CanRetry() is false. Requires: the transaction is not one-shot.
+  virtual void ExposeId() = 0;
+
   // While the transaction is one-shot, the caller holds back all results and can retry it. Its
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001. A retry may decline, if such an attempt would fail again.
   virtual void MarkOneShot() = 0;
   virtual bool IsOneShot() const { return false; }
   // Whether the attempt has failed only in order to take its locks in the order of its requests,
-  // or to run one statement at a time. That happens at most three times, and is no conflict.
+  // to run one statement at a time, or to repeat a delegated call. That happens a bounded number
+  // of times, and is no conflict.
   virtual bool NeedsSequentialAttempt() const { return false; }
   // Whether other transactions may depend on this one, which has all its rows and has met
   // no error. It then commits without a further lock or input, and its abort would abort them too.
@@ -211,16 +236,22 @@ class Transaction {
   // The same for a caller that has relied on the catalog. If that has changed, the attempt fails
   // with 40001 and keeps its snapshot.
   virtual Task<Status> ConfirmSnapshotAndCatalog() = 0;
-  // Takes a second snapshot, with every commit that was recorded before this call, for integrity
-  // checks that must also see rows committed since the transaction began. Later requests with
-  // NOWAIT or SKIP LOCKED ignore the locks of those commits.
-  virtual Task<Status> TakeLatestSnapshot() = 0;
   // Replaces the snapshot by an older one with the same catalog, which another transaction has kept
   // from cleanup so far. Requires: no request so far, none that acquires locks, and no Retry().
   virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
+
+  // Delegated calls, as in txn/call_access.h.
+
+  // Whether its next and final request may be such a call.
+  virtual bool MayDelegateCall() const { return false; }
+  // Fails the attempt after that request has failed with kOutdatedCall or kDeclinedCall. Returns
+  // the error for the session, which always retries it.
+  virtual Status AbandonCall(const Status& error) { return error; }
+  // Returns the groups to which the attempt has sent requests that acquire locks.
+  virtual std::vector<GroupId> ListParticipants() const { return {}; }
 
   // READ COMMITTED. These require that the transaction is not one-shot.
 
@@ -241,15 +272,7 @@ class Transaction {
   virtual void PushRoutineScope() {}
   virtual void PopRoutineScope() {}
 
-  // Whether WaitForTables() would return OK at once.
-  virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
-  // Waits for the table locks of others that exclude `accesses`. Fails with 40001 if they rely on
-  // an outdated definition, or read what was changed between the snapshot and one of the own locks.
-  virtual Task<Status> WaitForTables(const TableAccessSet& accesses) = 0;
-  // Directly follows the success of one of these, and precedes the requests of each plan. The
-  // commit is validated by these records, so their catalog may be older than the snapshot.
-  virtual void RecordTableAccess(const TableAccess& access) = 0;
-  // Whether such a record has TableAccess::kWrite, even if its command was rolled back.
+  // Whether RecordTableAccess() has got TableAccess::kWrite, even if its command was rolled back.
   virtual bool HasWrittenTable(ObjectId /*table_id*/) const { return false; }
   // A query may return what the catalog says. If the snapshot misses an earlier holder of a row
   // lock, later queries and the commit then succeed only if the catalog is unchanged.
@@ -290,8 +313,6 @@ class Transaction {
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;
   virtual void ClearInterrupt() = 0;
-  // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
-  virtual Task<Status> RunComputation(Task<Status> task) = 0;
 
   // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
   // only if the transaction can never commit.
@@ -308,8 +329,6 @@ class Transaction {
   // If only its snapshot was too old, its rows stay locked for the next one. Requires: no stream is
   // open.
   virtual Task<Status> Retry() = 0;
-  // Precedes a 40001 that the caller raises itself, and that a reservation of `row` would prevent.
-  virtual void RecordContendedRow(const ContendedRow& /*row*/) {}
   // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
   virtual ConflictHistory GetConflictHistory() const = 0;
   virtual WaitTimes GetWaitTimes() const = 0;

@@ -1,1 +1,1 @@
-snapshard_add_library(session session_protocol)
+snapshard_add_library(session session_delegation session_protocol)

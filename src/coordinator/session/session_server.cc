@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "coordinator/session/delegation/call_decoder.h"
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/session_functions.h"
@@ -24,7 +25,20 @@ Error MakeTooManyClientsError() {
   return MakeError(sql_state::kTooManyConnections, "sorry, too many clients already");
 }
 
+void RegisterSessionObjects() {
+  RegisterSessionFunctions();
+  RegisterSizeFunctions();
+  RegisterAdvisoryLockFunctions();
+  RegisterSystemViews();
+}
+
 }  // namespace
+
+FragmentDecoder CreateDataNodeDecoder() {
+  // Otherwise a name in a routine could denote a user's object that a built-in one hides.
+  RegisterSessionObjects();
+  return delegation::CreateFragmentDecoder();
+}
 
 SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& transaction_service,
                              SessionServerGroup& group, SessionServerOptions options)
@@ -33,10 +47,7 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
       host_(environment, transaction_service, group, std::move(options),
             [this](const SessionRequest& request) { return HandleRequest(request); }),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
-  RegisterSessionFunctions();
-  RegisterSizeFunctions();
-  RegisterAdvisoryLockFunctions();
-  RegisterSystemViews();
+  RegisterSessionObjects();
   pause_detection_task_ = EndSessionsAfterPauses();
   pause_detection_task_.Start();
   if (host_.GetOptions().loop_index == 0) {

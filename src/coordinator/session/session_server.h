@@ -15,6 +15,9 @@ namespace snapshard {
 
 class Session;
 
+// Returns the decoder of all fragments that sessions send, for one data node.
+FragmentDecoder CreateDataNodeDecoder();
+
 // Serves the PostgreSQL clients of one event loop, and listens on Service::kCoordinator, where a
 // link may be given to any loop of the process. Created, used and destroyed on the loop's thread.
 class SessionServer {

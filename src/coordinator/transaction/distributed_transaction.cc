@@ -6,6 +6,7 @@
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/fragment_stream.h"
 #include "coordinator/transaction/read_committed_statement.h"
+#include "txn/call_access.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -15,6 +16,8 @@ using namespace std::chrono_literals;
 // A client's retry may not touch the contended rows again. So it waits no longer than this for
 // one, and keeps an unused reservation no longer.
 constexpr std::chrono::milliseconds kClientRetryTimeout = 1s;
+// Afterwards each query of the call takes its own snapshot, which no other commit can outdate.
+constexpr uint32_t kMaxOutdatedCallCount = 16;
 
 Counter client_retry_counter("coordinator_client_retries_total",
                              "Transactions that a client repeated after a conflict.");
@@ -232,6 +235,30 @@ Status DistributedTransaction::RollBackOnGroups(CommandId command_id, uint32_t r
   }
   attempt_.RecordRollback(command_id);
   return {};
+}
+
+bool DistributedTransaction::MayDelegateCall() const {
+  // Any other retry may retain locks, or have a mode that only ordinary requests follow.
+  const RetryHistory& history = attempt_.plan.history;
+  return IsOneShot() && attempt_.scopes.GetIsolation() == Isolation::kReadCommitted &&
+         attempt_.participants.empty() && !attempt_.HasOutstandingLockingRequest() &&
+         !attempt_.scopes.HasUnlockedRead() && !locks_.HasExplicitLocks() &&
+         history.retry_count == history.CountAborts(AbortCause::kOutdatedCall) &&
+         history.retry_count <= kMaxOutdatedCallCount;
+}
+
+Status DistributedTransaction::AbandonCall(const Status& error) {
+  return attempt_.Fail(
+      error.HasCode(kOutdatedCall) ? AbortCause::kOutdatedCall : AbortCause::kDeclinedCall,
+      MakeError(sql_state::kSerializationFailure, "could not serialize access: {}",
+                error.GetError().message));
+}
+
+std::vector<GroupId> DistributedTransaction::ListParticipants() const {
+  std::vector<GroupId> groups;
+  for (const Participant& participant : attempt_.participants)
+    groups.push_back(participant.client->GetRoute().group);
+  return groups;
 }
 
 std::unique_ptr<RestartableStatement> DistributedTransaction::StartRestartableStatement() {

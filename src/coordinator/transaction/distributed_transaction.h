@@ -48,8 +48,7 @@ class DistributedTransaction final : public Transaction {
   void MarkOneShot() override;
   bool IsOneShot() const override { return attempt_.scopes.IsOneShot(); }
   bool NeedsSequentialAttempt() const override {
-    return attempt_.GetAbortCause() == AbortCause::kLockInversion ||
-           attempt_.GetAbortCause() == AbortCause::kContendedIncrement;
+    return IsChangeOfStrategy(attempt_.GetAbortCause());
   }
   bool MayHaveDependents() const override;
   Status EndOneShot() override {
@@ -70,6 +69,10 @@ class DistributedTransaction final : public Transaction {
   Task<Status> TakeLatestSnapshot() override;
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
+
+  bool MayDelegateCall() const override;
+  Status AbandonCall(const Status& error) override;
+  std::vector<GroupId> ListParticipants() const override;
 
   std::unique_ptr<RestartableStatement> StartRestartableStatement() override;
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override {

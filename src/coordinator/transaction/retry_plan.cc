@@ -147,8 +147,7 @@ RetryPlan PlanRetry(const Attempt& failed, const GlobalLockUse& locks, size_t co
   plan.lock_order = plan.rows == RowRetention::kLockedRows ? ChooseOrderWithInheritedRows(failed)
                                                            : history.lock_order;
   plan.delay = std::min(failed.loss_backoff.value_or(Duration::zero()), kMaxLossBackoff);
-  if (plan.rows == RowRetention::kNone && cause != kErrorInChain && cause != kLockInversion &&
-      cause != kContendedIncrement) {
+  if (plan.rows == RowRetention::kNone && cause != kErrorInChain && !IsChangeOfStrategy(cause)) {
     plan.max_random_delay =
         std::min<Duration>(kRetryBackoffStep * failed.plan.history.retry_count, kMaxRetryBackoff);
   }

@@ -27,11 +27,18 @@ enum class AbortCause : uint8_t {
   kErrorInChain,           // To report an error, it would hold contended rows for a round trip.
   kLockInversion,          // It would wait for a row while it holds the rows of later requests.
   kContendedIncrement,     // It could share a contended row if it were not one-shot.
+  kOutdatedCall,           // A read of its delegated call has missed a version.
+  kDeclinedCall,           // That call has to run on the coordinator.
   kGlobalDeadlock,         // The manager has found a cycle.
   kBlockedByAdvisoryLock,  // Others wait for its rows while it waits for that lock.
   kBlockedByTableLock,
   kCount,
 };
+
+// Whether the attempt has failed only to run in another way, so that its retry needs no backoff.
+inline bool IsChangeOfStrategy(AbortCause cause) {
+  return cause >= AbortCause::kLockInversion && cause <= AbortCause::kDeclinedCall;
+}
 
 // How a one-shot attempt sends locking requests to different groups.
 enum class LockOrder : uint8_t {

@@ -20,6 +20,7 @@ struct ExtraChecks {
   bool too_many_rows = false;
 
   bool operator==(const ExtraChecks&) const = default;
+  SNAPSHARD_FIELDS(shadowed_variables, strict_multi_assignment, too_many_rows)
 };
 
 // The session state on which the meaning of a statement depends. With the catalog version, the text
@@ -49,6 +50,10 @@ struct AccessContext {
   ExtraChecks extra_errors;       // plpgsql.extra_errors.
 
   bool operator==(const AccessContext&) const = default;
+  // A delegated call is planned with it on a data node, so every member is encoded.
+  SNAPSHARD_FIELDS(search_path, role, is_administrator, database_name, configured_database_name,
+                   is_restoring, is_dumping, allows_row_security, ignores_forced_row_security,
+                   date_order, is_strict, uses_legacy_letter_case, checks_assertions, extra_errors)
 };
 
 bool IsSuperuser(const Catalog& catalog, const AccessContext& access);

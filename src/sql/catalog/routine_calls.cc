@@ -80,6 +80,10 @@ BoundFunction MakeSetScan(Type element_type) {
   return {FindOverloads(kSetScanName).front(), {TypeId::kInternal}, element_type};
 }
 
+bool IsResultScan(const FunctionDefinition& function) {
+  return function.name == kSetScanName || function.name == kValueScanName;
+}
+
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
   if (expression == nullptr || !expression->Has(Expression::kAsync)) return ids;

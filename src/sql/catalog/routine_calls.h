@@ -36,6 +36,8 @@ ExpressionPtr RemoveInlinedBodies(const ExpressionPtr& expression);
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type);
 // The same for any array.
 BoundFunction MakeSetScan(Type element_type);
+// Whether `function` is one of these two, which use no session.
+bool IsResultScan(const FunctionDefinition& function);
 
 // `expression` may be null.
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression);

@@ -40,7 +40,7 @@ struct CoordinatorState {
   }
 
   const ExecutablePlan* plan = nullptr;
-  Transaction& transaction;
+  StatementTransaction& transaction;
   VirtualTableSource& virtual_tables;
   RowSource* row_source = nullptr;
   bool is_last_statement = false;

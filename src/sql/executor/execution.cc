@@ -142,7 +142,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
-        Transaction& transaction = coordinator_.transaction;
+        StatementTransaction& transaction = coordinator_.transaction;
         const TableAccessSet& accesses = plan_->table_accesses;
         if (coordinator_.retained_snapshot == nullptr && !transaction.CanAccessTables(accesses))
             [[unlikely]] {

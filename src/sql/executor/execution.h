@@ -53,7 +53,7 @@ class RowSource {
 
 // Everything that these refer to outlives the Execution.
 struct ExecutionArguments {
-  Transaction& transaction;
+  StatementTransaction& transaction;
   VirtualTableSource& virtual_tables;
   // Copied, as are its parameters, which have the types BoundStatement::parameter_types.
   const EvaluationContext& context;

@@ -17,7 +17,8 @@ Status RemoveRowLocation(const Status& status, const CoordinatorState& coordinat
 }
 
 // Short transactions share the link, and would wait behind the large requests of all sessions.
-void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t request_size) {
+void WaitForLinkCapacity(const StatementTransaction& transaction, GroupId group,
+                         size_t request_size) {
   constexpr size_t kMinLargeRequestSize = size_t{32} << 10;
   constexpr size_t kMaxQueuedSize = size_t{512} << 10;
   Computation* const computation = Computation::GetCurrent();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/expression/clock_use.h"
 
@@ -129,6 +130,25 @@ bool WaitsForAllLocks(const PhysicalNode& node) {
          std::ranges::all_of(node.children, WaitsForAllLocks);
 }
 
+bool IsSelfContainedNode(const PhysicalNode& node) {
+  bool is_eligible = !std::holds_alternative<physical::VirtualTableScan>(node.operation) &&
+                     !std::holds_alternative<physical::Parallel>(node.operation);
+  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+    is_eligible &= expression == nullptr ||
+                   (UsesSessionOnlyForRoutines(*expression) && !ReadsClock(*expression));
+  });
+  VisitFields<BoundFunction>(node.operation, [&](const BoundFunction& function) {
+    is_eligible &= !NeedsCoordinator(*function.definition) || IsResultScan(*function.definition);
+  });
+  return is_eligible && std::ranges::all_of(node.children, IsSelfContainedNode);
+}
+
+bool LacksIncrementPlan(const PhysicalNode& node) {
+  const physical::RemoteCall* call = FindRemoteCall(node);
+  return (call == nullptr || !call->has_increment_plan) &&
+         std::ranges::all_of(node.children, LacksIncrementPlan);
+}
+
 bool TestAllRoots(const ExecutablePlan& plan, const auto& predicate) {
   return predicate(plan.root) &&
          std::ranges::all_of(plan.initial_steps, predicate, &InitialStep::node) &&
@@ -147,6 +167,21 @@ bool LocksAllReads(const ExecutablePlan& plan) {
 }
 
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
+
+bool IsSelfContained(const ExecutablePlan& plan) {
+  const auto needs_coordinator = [](const DeferredStep& step) {
+    return step.uses_latest_snapshot || step.deferrable_check.has_value();
+  };
+  return plan.triggers.calls.empty() && !plan.reads_system_tables && !HasNonWaitingLock(plan) &&
+         !HasOnDemandVariant(plan) &&
+         std::ranges::none_of(plan.deferred_steps, needs_coordinator) &&
+         TestAllRoots(plan, IsSelfContainedNode) &&
+         (plan.fallback == nullptr || IsSelfContained(*plan.fallback));
+}
+
+bool HasIncrementPlan(const ExecutablePlan& plan) {
+  return !TestAllRoots(plan, LacksIncrementPlan);
+}
 
 bool HasOnDemandVariant(const ExecutablePlan& plan) {
   return plan.on_demand_variant != nullptr &&

@@ -30,6 +30,13 @@ bool LocksAllReads(const ExecutablePlan& plan);
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);
 
+// Whether the plan needs neither the session nor the manager, except to call routines. It can then
+// run on a data node, as a query of a delegated call.
+bool IsSelfContained(const ExecutablePlan& plan);
+
+// Whether a READ COMMITTED statement with this plan may take an increment lock.
+bool HasIncrementPlan(const ExecutablePlan& plan);
+
 // Whether another plan can run under a row limit, which cannot overlap other statements.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
 

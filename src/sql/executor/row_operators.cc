@@ -339,7 +339,7 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
 
  private:
   void RecordContendedRow(RowView row) {
-    Transaction& transaction = state_.coordinator->transaction;
+    StatementTransaction& transaction = state_.coordinator->transaction;
     const std::optional<Position> shard_key = operation_.conflict_shard_key;
     transaction.RecordContendedRow(
         {.group = shard_key ? GetGroupOfKey(row[*shard_key], *state_.coordinator) : GroupId{0},

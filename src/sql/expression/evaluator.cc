@@ -186,8 +186,9 @@ class Evaluator {
       return true;
     }
     const auto* scalar = std::get_if<ScalarFunction>(&definition.implementation);
-    if (scalar == nullptr || (definition.is_coordinator_only && context_.host == nullptr))
-        [[unlikely]] {
+    if (scalar == nullptr ||
+        (definition.is_coordinator_only &&
+         (context_.host == nullptr || !context_.host->SupportsFunction(definition)))) [[unlikely]] {
       return Fail("function cannot be evaluated in this context");
     }
     return Store(CallWithCost(EstimateCallCost(definition, arguments), *scalar,

@@ -5,12 +5,16 @@
 
 namespace snapshard::sql {
 
+struct FunctionDefinition;
+
 // The base of the object through which coordinator-only functions reach their session. A layer that
 // registers such functions declares its own interface, the session's host inherits from this class
 // and from each such interface, and the functions call FunctionCall::GetHost<Interface>().
 class FunctionHost {
  public:
   virtual ~FunctionHost() = default;
+  // Whether it has the interface that the coordinator-only scalar `function` needs.
+  virtual bool SupportsFunction(const FunctionDefinition& /*function*/) const { return true; }
 };
 
 class CallingStatement;  // See sql/executor/calling_statement.h.

@@ -84,6 +84,30 @@ const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
        std::move(grant_ids), std::move(ascii_only_paths)});
 }
 
+std::shared_ptr<CallProfile> CompiledRoutine::GetProfile(
+    const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access) {
+  constexpr size_t kMaxProfileCount = 8;
+  for (const auto& profile : profiles_) {
+    if (profile->IsValidFor(catalog, access)) return profile;
+  }
+  std::erase_if(profiles_, [](const auto& profile) { return profile->IsExpired(); });
+  if (profiles_.size() == kMaxProfileCount) profiles_.pop_back();
+  return *profiles_.insert(profiles_.begin(), std::make_shared<CallProfile>(catalog, access));
+}
+
+std::shared_ptr<const FragmentCode> RoutineCache::GetCatalogCode(const sql::Catalog& catalog,
+                                                                 const CatalogImage& image) {
+  if (catalog.GetEncodedSize() > kMaxCallCatalogSize) return nullptr;
+  if (std::exchange(catalog_code_version_, image.version) != image.version) catalog_codes_.clear();
+  const auto [entry, is_new] = catalog_codes_.try_emplace(catalog.GetDatabaseId());
+  if (!is_new) return entry->second;
+  std::string bytes = std::string(kCallCatalogMarker) +
+                      Encode(CallCatalog{catalog.GetDatabaseId(), image.ComputeDelta({})});
+  if (bytes.size() <= kMaxCallCatalogSize)
+    entry->second = FragmentCode::Create(std::move(bytes), /*scanned_table_ids=*/{});
+  return entry->second;
+}
+
 Result<std::shared_ptr<CompiledRoutine>> RoutineCache::Compile(
     const sql::Catalog& catalog, const sql::RoutineDefinition& definition) {
   if (const auto entry = entries_.find(&definition); entry != entries_.end()) return entry->second;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/session/cache/call_profile.h"
 #include "coordinator/session/cache/statement_cache.h"
 #include "sql/routine/variables.h"
 
@@ -36,6 +37,10 @@ class CompiledRoutine {
                                         const std::shared_ptr<const sql::Catalog>& catalog,
                                         const sql::AccessContext& access);
 
+  // Returns the profile of its calls under `catalog` and `access`, which it creates on demand.
+  std::shared_ptr<CallProfile> GetProfile(const std::shared_ptr<const sql::Catalog>& catalog,
+                                          const sql::AccessContext& access);
+
   // As in ProgramHost.
   bool IsRaiseUnlikely() const { return success_count_ >= kMinSuccessCount; }
   void RecordSuccess() { ++success_count_; }
@@ -60,8 +65,9 @@ class CompiledRoutine {
   std::shared_ptr<const sql::RoutineDefinition> definition_;
   sql::program::Program program_;
   std::vector<CachedQuery> queries_;
-  uint64_t success_count_ = 0;  // Since the last RecordRaise().
-  MemoryCharge memory_charge_;  // Only if the cache does not bound it.
+  std::vector<std::shared_ptr<CallProfile>> profiles_;  // The newest is first.
+  uint64_t success_count_ = 0;                          // Since the last RecordRaise().
+  MemoryCharge memory_charge_;                          // Only if the cache does not bound it.
 };
 
 // The compiled routines that the sessions of one loop share.
@@ -74,11 +80,17 @@ class RoutineCache {
   // `definition` is in `catalog`.
   Result<std::shared_ptr<CompiledRoutine>> Compile(const sql::Catalog& catalog,
                                                    const sql::RoutineDefinition& definition);
+  // Returns the fragment with the CallCatalog, or null if that exceeds kMaxCallCatalogSize.
+  // `catalog` is the decoded `image`.
+  std::shared_ptr<const FragmentCode> GetCatalogCode(const sql::Catalog& catalog,
+                                                     const CatalogImage& image);
 
  private:
   // An entry retains its definition, so no other one can have that address.
   std::map<const sql::RoutineDefinition*, std::shared_ptr<CompiledRoutine>> entries_;
   size_t total_size_ = 0;
+  SnapshotVersion catalog_code_version_ = 0;
+  std::map<ObjectId, std::shared_ptr<const FragmentCode>> catalog_codes_;  // By database.
 };
 
 }  // namespace snapshard

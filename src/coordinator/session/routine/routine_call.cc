@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/session/cache/program_hosting.h"
 #include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/routine/call_delegation.h"
 #include "coordinator/session/routine/routine_frame.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/variable_access.h"
@@ -100,6 +102,28 @@ void AddColumnCollations(const sql::Catalog& catalog, sql::RowView inputs,
   }
 }
 
+// On a data node if it can, and otherwise in a frame of the session.
+Task<Result<sql::Value>> RunBody(SessionState& session, CompiledRoutine& routine,
+                                 const sql::FunctionCall& call, const LatestPrivileges& latest,
+                                 sql::DataType result_type) {
+  const std::shared_ptr<CallProfile> profile = FindCallProfile(session, routine, call);
+  if (profile != nullptr) {
+    CO_ASSIGN_OR_RETURN(
+        std::optional<sql::Value> result,
+        co_await TryDelegateCall(session, routine.GetDefinition().id, *profile, call));
+    if (result) co_return *std::move(result);
+  }
+  CallTrace trace;
+  RoutineFrame frame(session, routine, call.context.statement, latest,
+                     profile != nullptr ? &trace : nullptr);
+  const sql::RowView inputs = call.arguments.subspan(2);
+  Result<sql::Value> result =
+      co_await frame.Run(inputs, std::move(result_type), sql::IsAsciiCall(call.argument_types));
+  if (profile != nullptr)
+    RecordCoordinatorCall(session, *profile, trace, inputs, result.GetStatus());
+  co_return result;
+}
+
 Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
@@ -124,15 +148,10 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger()
                                                            ? &call.arguments.back()
                                                            : session.ddl_commands);
-  // The caller's plan can be older than the columns of a row type, so its fields count.
-  sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
-  if (call[1].IsNull())
-    result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
+  sql::DataType result_type = GetExpectedResultType(session.GetCatalog(), routine, call[1]);
   if (routine.IsTrigger())
     AddColumnCollations(session.GetCatalog(), call.arguments.subspan(2), result_type);
-  RoutineFrame frame(session, *compiled, call.context.statement, latest);
-  Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type),
-                                            sql::IsAsciiCall(call.argument_types));
+  Task<Result<sql::Value>> body = RunBody(session, *compiled, call, latest, std::move(result_type));
   if (routine.settings.empty()) co_return co_await std::move(body);
   Result<sql::Value> result = co_await RunWithSettings(session, routine, std::move(body));
   // The routine's queries have given the transaction their lock_timeout.

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/query_memory.h"
+#include "coordinator/session/cache/program_hosting.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
-#include "sql/binder/call_privileges.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
@@ -46,25 +46,17 @@ bool MayDependOnBinding(const Status& status) {
          status.HasCode(sql_state::kSerializationFailure);
 }
 
-// As QueryResult::lacks_domains. The tables of a view are among the plan's relations.
-bool LacksDomains(const sql::Catalog& catalog, const PlannedStatement& plan) {
-  const auto has_domain = [&](const sql::RelationUse& use) {
-    const auto* table = catalog.Find<sql::TableDefinition>(use.relation_id);
-    return table != nullptr && !table->domain_checks.empty();
-  };
-  return plan.routine_use == sql::RoutineUse::kNone && plan.domain_ids.empty() &&
-         std::ranges::none_of(plan.relation_uses, has_domain);
-}
-
 }  // namespace
 
 RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
-                           sql::CallingStatement* caller, const LatestPrivileges& latest)
+                           sql::CallingStatement* caller, const LatestPrivileges& latest,
+                           CallTrace* trace)
     : session_(session),
       block_(session.block),
       routine_(routine),
       caller_(caller),
       latest_(latest),
+      trace_(trace),
       parent_(std::exchange(session.routine_frame, this)),
       deferred_writes_(caller != nullptr && caller->HasFinishedRequests() &&
                                routine.GetDefinition().IsTrigger()
@@ -73,6 +65,9 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
   if (parent_ != nullptr) {
     outermost_ = parent_->outermost_;
     depth_ = parent_->depth_ + 1;
+    trace_ = parent_->trace_;
+    if (!CanNestInDelegatedCall(routine.GetDefinition(), parent_->routine_.GetDefinition()))
+      PreventDelegation();
     enclosing_accesses_ = parent_->enclosing_accesses_;
     is_within_ddl_ = parent_->is_within_ddl_;
     has_queued_insertions_ = parent_->has_queued_insertions_;
@@ -126,14 +121,7 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType re
   frame_charge.SetSize(kEstimatedFrameSize);
   if (ExceedsQueryMemoryShare(static_cast<int64_t>(depth_) * kEstimatedFrameSize))
     co_return MakeQueryMemoryError();
-  if (const ObjectId type_id = routine_.GetDefinition().result_type_id;
-      type_id >= sql::kFirstUserObjectId && result_type.IsRow()) {
-    // A stored call can be older than its statement's catalog.
-    const sql::DataType declared = sql::GetDataType(*caller_catalog_, type_id);
-    constexpr auto kName = &sql::DataType::name;
-    if (std::ranges::equal(declared.fields, result_type.fields, {}, kName, kName))
-      result_type.row_type_id = declared.row_type_id;
-  }
+  RestoreRowTypeId(*caller_catalog_, routine_.GetDefinition(), result_type);
   task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs,
                                    result_type, *this);
   Result<sql::Value> result = co_await task_;
@@ -173,12 +161,9 @@ Status RoutineFrame::RecordDomainUse(ObjectId domain_id) {
   block_.RecordDefinitionUse(domain_id);
   RETURN_IF_ERROR(CheckDomainIsCurrent(domain_id));
   const sql::AccessContext& access = session_.GetAccessContext();
-  const auto* domain = GetCatalog()->Find<sql::UserTypeDefinition>(domain_id);
-  if (domain == nullptr || access.is_administrator) return {};
   const sql::Catalog& privileges = latest_.catalog != nullptr ? *latest_.catalog : *GetCatalog();
   std::vector<ObjectId> grant_ids;
-  for (const sql::CheckDefinition& check : domain->checks)
-    RETURN_IF_ERROR(sql::CheckCallPrivileges(privileges, access, check.condition, grant_ids));
+  RETURN_IF_ERROR(CheckDomainPrivileges(*GetCatalog(), privileges, access, domain_id, grant_ids));
   for (const ObjectId id : grant_ids) block_.RecordDefinitionUse(id);
   return {};
 }
@@ -255,6 +240,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
   if (read_view_ == nullptr) outermost_->needs_new_snapshot_ = false;
   Result<QueryResult> result = QueryResult();
   if (request.dynamic_text) {
+    PreventDelegation();
     CO_ASSIGN_OR_RETURN(const auto parsed,
                         session_.host.GetStatementCache().Parse(*request.dynamic_text));
     request.is_last &= parsed->statements.size() == 1;
@@ -287,11 +273,13 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
   // Each level of a recursion can hold another one, which the cache no longer counts.
   const auto statement_charge =
       dynamic_statement != nullptr ? dynamic_statement->AcquireMemoryCharge() : nullptr;
+  const bool starts_round = portals_.empty() && !HasDeferredWrites();
   CO_ASSIGN_OR_RETURN(const bool may_defer,
                       co_await (portals_.empty() ? StartStatement(std::move(dynamic_statement),
                                                                   requests, update_inputs)
                                                  : AwaitEarlierWrites(requests[0])));
   Portal& portal = portals_.front();
+  if (trace_ != nullptr) trace_->RecordQuery(portal.prepared->plan, starts_round);
   while (!session_.sending_statement.expired() && co_await WaitForLastRequest(session_, portal))
     StartEarlyQueries(requests);
   // The start may have replaced the plan.
@@ -525,17 +513,9 @@ Task<Status> RoutineFrame::AwaitDeferredWrites() {
 
 Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
                                                                  const QueryRequest& request) {
-  QueryResult result{.returns_rows = portal.result != nullptr};
+  QueryResult result = CreateQueryResult(portal.result.get(), request,
+                                         session_.variables.GetValues().work_memory_bytes);
   const bool keeps_rows = result.returns_rows && request.keeps_rows;
-  if (keeps_rows) {
-    result.types = portal.result->types;
-    result.domain_ids = portal.result->domain_ids;
-    result.ascii_only_paths = portal.result->ascii_only_paths;
-    for (const pgwire::FieldDescription& field : portal.result->fields)
-      result.names.push_back(field.name);
-    result.rows =
-        sql::RowBuffer(result.types.size(), session_.variables.GetValues().work_memory_bytes);
-  }
   const uint64_t max_row_count =
       HasRowLimit(portal, request) ? request.max_row_count : QueryRequest::kAllRows;
   for (PortalRows* rows = portal.rows.get(); rows != nullptr && result.row_count < max_row_count;) {
@@ -558,17 +538,14 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   } else if (!result.returns_rows) {
     result.row_count = portal.ddl_row_count;
   }
-  if (portal.prepared->statement->GetNode().GetIf<ast::Query>() != nullptr) {
-    result.command = portal.prepared->plan->command;
-    result.output_argument_indexes = portal.prepared->plan->output_argument_indexes;
-    result.lacks_domains = keeps_rows && LacksDomains(*GetCatalog(), *portal.prepared->plan);
-    result.has_unknown_domains = portal.prepared->plan->has_unknown_domains;
-  }
+  if (portal.prepared->statement->GetNode().GetIf<ast::Query>() != nullptr)
+    DescribePlan(*GetCatalog(), *portal.prepared->plan, request, result);
   co_return result;
 }
 
 Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
     Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) {
+  PreventDelegation();
   // The errors of their writes are not the block's, and its rollback must not undo them.
   CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
@@ -593,6 +570,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
 
 Task<Status> RoutineFrame::SendNotice(std::string_view level, const Error& notice) {
   using enum pgwire::Severity;
+  PreventDelegation();
   CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
   session_.SendNotice(level == "debug"    ? kDebug
                       : level == "log"    ? kLog

@@ -17,8 +17,9 @@ class RoutineFrame final : private sql::program::ProgramHost {
 
   // `caller` is null if an expression of another routine has made the call. Unless
   // `latest.newest` is null, the routine's domains are compared with those of that catalog.
+  // Unless `trace` is null, it receives the queries of this call and of its nested ones.
   RoutineFrame(SessionState& session, CompiledRoutine& routine, sql::CallingStatement* caller,
-               const LatestPrivileges& latest);
+               const LatestPrivileges& latest, CallTrace* trace);
   RoutineFrame(const RoutineFrame&) = delete;
   ~RoutineFrame();
 
@@ -52,6 +53,10 @@ class RoutineFrame final : private sql::program::ProgramHost {
   }
   Task<Status> SendNotice(std::string_view level, const Error& notice) override;
 
+  // The call uses something that a data node lacks.
+  void PreventDelegation() {
+    if (trace_ != nullptr) trace_->is_delegable = false;
+  }
   // Fails with 40001 if the routine controls access, and the domain has a later constraint.
   Status CheckDomainIsCurrent(ObjectId domain_id);
   // Whether the grants of these schemas and routines are known to be those of the latest catalog.
@@ -96,6 +101,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   CompiledRoutine& routine_;
   sql::CallingStatement* caller_;
   const LatestPrivileges& latest_;
+  CallTrace* trace_;  // May be null.
   RoutineFrame* parent_;
   RoutineFrame* outermost_ = this;
   size_t depth_ = 1;

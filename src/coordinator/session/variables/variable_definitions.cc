@@ -118,6 +118,12 @@ Result<std::string> ParseDefaultReadOnly(const Definition& definition, std::stri
   return values.is_read_only_by_default ? "on" : "off";
 }
 
+Result<std::string> ParseDelegateCalls(const Definition& definition, std::string_view text,
+                                       VariableValues& values) {
+  ASSIGN_OR_RETURN(values.delegates_calls, ParseBooleanOption(definition.name, text));
+  return values.delegates_calls ? "on" : "off";
+}
+
 Result<std::string> ParseDefaultIsolation(const Definition& /*definition*/, std::string_view text,
                                           VariableValues& values) {
   ASSIGN_OR_RETURN(values.default_isolation_level, ParseIsolationLevel(ToLowerCase(text)));
@@ -293,6 +299,7 @@ constexpr Definition kDefinitions[] = {
     {"role", "none", AcceptAnyText},
     {"row_security", "on", ParseBoolean},
     {"search_path", R"("$user", public)", ParseSearchPath},
+    {"snapshard.delegate_calls", "on", ParseDelegateCalls},
     {"snapshard.legacy_letter_case", "off", ParseBoolean},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
     {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},

@@ -67,6 +67,7 @@ struct VariableValues {
   bool is_read_only_by_default = false;
   bool is_deferrable_by_default = false;
   bool checks_assertions = true;
+  bool delegates_calls = true;
   sql::ExtraChecks extra_errors;
 };
 

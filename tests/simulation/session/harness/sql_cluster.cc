@@ -8,7 +8,6 @@
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
-#include "sql/executor/fragment.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -130,7 +129,7 @@ std::unique_ptr<Application> SqlCluster::OpenCoordinator(NodeEnvironment& enviro
   return std::make_unique<SqlCoordinator>(environment, GetOptions());
 }
 
-FragmentDecoder SqlCluster::GetFragmentDecoder() const { return sql::DecodeFragment; }
+FragmentDecoder SqlCluster::GetFragmentDecoder() const { return CreateDataNodeDecoder(); }
 
 void SqlCluster::AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream) {
   auto& coordinator = *deployment.GetApplication<SqlCoordinator>(coordinator_id);

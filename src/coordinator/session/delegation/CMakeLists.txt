@@ -1,0 +1,1 @@
+snapshard_add_library(session_delegation session_cache)

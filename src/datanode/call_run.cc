@@ -1,0 +1,148 @@
+#include "datanode/call_run.h"
+
+#include "common/metrics.h"
+#include "datanode/request_access.h"
+#include "txn/call_access.h"
+
+namespace snapshard::datanode {
+namespace {
+
+// The limits of one run. A larger call gains little, and belongs on the coordinator.
+constexpr size_t kMaxFragmentCount = 1024;
+constexpr size_t kMaxResultSize = size_t{1} << 20;  // Of all its fragments, in bytes.
+constexpr size_t kMaxWriteCount = 4096;
+
+Counter call_counter("data_call_runs_total", "Runs of delegated calls, including their trials.");
+
+class CallRun final : public CallAccess {
+ public:
+  explicit CallRun(Request& request)
+      : request_(request),
+        transactions_(request.GetContext().transactions),
+        last_command_id_(request.GetMessage().command_id) {}
+
+  TransactionId GetTransactionId() const override { return request_.GetMessage().transaction_id; }
+  GroupId GetGroup() const override { return request_.GetGroup(); }
+  CommandId StartCommand() override { return ++last_command_id_; }
+
+  void StartQuery(bool acquires_locks) override { validates_reads_ |= acquires_locks; }
+
+  Task<Status> FinishQuery() override {
+    const std::vector<KeyAccess> reads = std::exchange(unlocked_reads_, {});
+    if (reads.empty()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await LockRequester(request_).WaitForPredecessors());
+    co_return ValidateReads(reads);
+  }
+
+  Task<Result<std::vector<ResultChunk>>> RunFragment(const Fragment& fragment,
+                                                     const FragmentRequest& nested) override {
+    if (fragment.IsLargeScan()) co_return MakeDeclinedCallError("it scans a large table");
+    if (++fragment_count_ > kMaxFragmentCount)
+      co_return MakeDeclinedCallError("it has too many queries");
+    request_.SetCommand(nested.command_id, nested.read_command_offset, nested.acquires_locks);
+    WriteBuffer& writes = request_.GetTransaction()->writes;
+    const size_t initial_write_count = writes.GetWriteCount();
+    RequestAccess access(request_);
+    for (int restart_count = 0; restart_count <= Request::kMaxRestartCount; ++restart_count) {
+      request_.GetReadTracker() = {};
+      AccessRecorder recorder;
+      auto chunks = co_await ProduceChunks(fragment, nested.arguments, access, recorder);
+      if (!request_.GetReadTracker().HasOutdatedKey() || IsLockFailure(chunks.GetStatus())) {
+        AddUnlockedReads(recorder);
+        co_return chunks;
+      }
+      writes.Truncate(initial_write_count);
+    }
+    co_return MakeOutdatedCallError();
+  }
+
+ private:
+  static Error MakeOutdatedCallError() {
+    return MakeError(kOutdatedCall, "a row that the call has read has a newer version");
+  }
+
+  Task<Result<std::vector<ResultChunk>>> ProduceChunks(const Fragment& fragment,
+                                                       std::string_view arguments,
+                                                       RequestAccess& access,
+                                                       AccessRecorder& recorder) {
+    RecordingAccess recording_access(access, recorder);
+    CO_ASSIGN_OR_RETURN(
+        const auto execution,
+        fragment.Start(arguments, /*skipped_row_count=*/0,
+                       validates_reads_ ? static_cast<ShardAccess&>(recording_access) : access));
+    std::vector<ResultChunk> chunks;
+    while (chunks.empty() || !chunks.back().is_last) {
+      Result<ResultChunk> chunk = co_await execution->ProduceChunk();
+      CO_RETURN_IF_ERROR(co_await request_.ValidateChunk(access, !chunk.IsOk()));
+      CO_RETURN_IF_ERROR(chunk.GetStatus());
+      result_size_ += sizeof(ResultChunk) + chunk->bytes.size();
+      if (result_size_ > kMaxResultSize ||
+          request_.GetTransaction()->writes.GetWriteCount() > kMaxWriteCount)
+        co_return MakeDeclinedCallError("it reads or writes too many rows");
+      chunks.push_back(*std::move(chunk));
+    }
+    co_return chunks;
+  }
+
+  // A key that a later fragment locks stays among them, because this one has used an older version.
+  void AddUnlockedReads(AccessRecorder& recorder) {
+    const auto is_locked = [&](std::string_view key) {
+      return request_.GetTransaction()->ExcludesWriters(transactions_.GetLocks(), key);
+    };
+    for (KeyAccess& access : recorder.TakeAccesses(is_locked)) {
+      if (access.kind == KeyAccess::Kind::kRead) unlocked_reads_.push_back(std::move(access));
+    }
+  }
+
+  // Succeeds only if a snapshot that is taken now would give `reads` the same results.
+  Status ValidateReads(std::span<const KeyAccess> reads) const {
+    const SnapshotVersion version = request_.GetMessage().snapshot.version;
+    const auto is_visible = [&](TransactionId id) {
+      return request_.GetGroupSnapshot().GetStatus(id) == WriterStatus::kFinished;
+    };
+    // In these two cases the store can have versions that the snapshot does not see.
+    if (request_.GetContext().state.IsBelowHorizon(version)) return MakeOutdatedCallError();
+    if (!std::ranges::all_of(transactions_.GetWriters().ListStoredIds(
+                                 version, 0, std::numeric_limits<TransactionId>::max()),
+                             is_visible))
+      return MakeDeclinedCallError("a bulk load writes to its group");
+    for (const KeyAccess& read : reads) {
+      const KeyRange range{read.begin, read.IsRange() ? read.end : read.begin + '\0'};
+      if (transactions_.GetOverlay().MayHaveInvisibleVersion(range, is_visible))
+        return MakeOutdatedCallError();
+    }
+    return {};
+  }
+
+  Request& request_;
+  TransactionTable& transactions_;
+  CommandId last_command_id_;
+  // Until the first query that locks, a confirmed snapshot is recent enough.
+  bool validates_reads_ = request_.GetMessage().is_snapshot_provisional;
+  std::vector<KeyAccess> unlocked_reads_;  // Of the current query.
+  size_t fragment_count_ = 0;
+  size_t result_size_ = 0;
+};
+
+}  // namespace
+
+Task<Result<ResultChunk>> RunCall(Request& request, std::string_view arguments) {
+  const data_protocol::Execute& message = request.GetMessage();
+  if (!message.acquires_locks || !message.prepares || !message.locks_first ||
+      message.is_read_committed || message.is_serializable || message.is_dry_run ||
+      message.locking_request_count > 0)
+    co_return MakeError(sql_state::kProtocolViolation,
+                        "a delegated call must be the only request of a one-shot transaction");
+  call_counter.Increment();
+  const CommandId command_id = message.command_id;
+  CallRun run(request);
+  Result<ResultChunk> result = co_await request.FindCall()->Run(arguments, run);
+  request.SetCommand(command_id, /*read_command_offset=*/0, /*acquires_locks=*/true);
+  request.GetReadTracker() = {};
+  // So the coordinator uses the result only once the catalog, the map and this primary are known to
+  // have been current.
+  if (result.IsOk()) request.RequireVersion("", message.snapshot.version + 1);
+  co_return result;
+}
+
+}  // namespace snapshard::datanode
