@@ -28,6 +28,25 @@ The second row ran with 1.5 times the modelled delay per percent of steal. It fa
 
 The cost: a network fault that adds less than 1.5 ms for each percent of a host's steal moves no primary, and at a median steal of 20%, a host that loses less than 45 further points keeps its primaries for minutes.
 
+## What the model missed
+
+[A run of that policy](separate-machines-0.6.md) had one move for round trips in 9.5 minutes, but 58 moves in all, and up to 14 primaries on a host.
+
+- 30 were for a slow disk, a rule that the one for round trips had always preceded. A flush takes 1.0 ms at under 10% steal, 3.4 ms at 30 to 40%, and 8 to 24 ms above 50%. Steal now explains flush times too.
+- The managers' primary moved 4 times, and each successor had forgotten the quarantines. The members now report which of them has lost the role in the last 5 minutes, so that rule needs no state in the manager.
+
+The model now has flush times, that run's traces, and manager failovers. Cells are the moves in 30 minutes, those undone within 5 minutes, and the most primaries on a host, for 20 seeds.
+
+| Traces | Manager failovers | Before both changes | The first policy | Final |
+|---|---|---|---|---|
+| First run | None | 485 to 801; 180 to 496; 16 | 90 to 350; 7 to 78; 16 | 0 to 8; 0; 8 |
+| | Every 140 s | 567 to 866; 291 to 587; 16 | 142 to 429; 46 to 169; 16 | 0 to 2; 0; 7 |
+| Second run | None | 257 to 640; 70 to 338; 16 | 53 to 253; 7 to 51; 16 | 0 to 53; 0; 8 |
+| | Every 140 s | 348 to 752; 156 to 495; 16 | 141 to 414; 43 to 216; 16 | 2 to 69; 0; 8 |
+
+The second run's median steal was about 12%, and single hosts had 50 to 60% for up to 150 s. Primaries still leave those, as they should: such a host sets the p99.
+The failovers also exposed a bug of the first policy, which granted every proposal until the new manager's first round.
+
 ## Interrupted pauses
 
 A process that runs 10 ms of every 50, with a break of 400 ms after each second, has a mean round trip of about 11 ms, and the threshold is 10. With about 20 probes in a window, it moved within 8.4 s in 28 of 40 seeds.

@@ -30,8 +30,9 @@ constexpr double kStealBurstFactor = 2.5;
 constexpr double kMaxDeviationFraction = 2.0 / 3;
 // Shares count as equal if they differ by less than this plus half of the median steal.
 constexpr double kMinShareNoise = 0.1;
-// Steal raises a primary's mean round trip by less than this for each percent.
+// Steal raises a primary's mean round trip and flush time by less than these for each percent.
 constexpr double kMaxRoundTripMsPerStolenPercent = 1.5;
+constexpr double kMaxFlushMsPerStolenPercent = 0.5;
 
 // A host is contended if a member's loop waits for a CPU for more of its time than this.
 constexpr int kContendedPercent = 20;
@@ -82,14 +83,15 @@ void PrimaryBalancer::HandleReport(TimePoint now, GroupId group_id, uint16_t pri
   if (group.move && group.reporting_index == primary_index) return;
   group.move.reset();
   group.primary_index = primary_index;
-  const uint8_t stolen_percent = report.members[primary_index].host_load.stolen_percent;
-  if (std::exchange(group.reporting_index, primary_index) != primary_index || is_new) {
-    group.contention_score = 0;
-    group.round_trip_ms = report.round_trip_us / 1000.0;
-    group.stolen_percent = stolen_percent;
-  }
-  group.round_trip_ms += kSmoothingFactor * (report.round_trip_us / 1000.0 - group.round_trip_ms);
-  group.stolen_percent += kSmoothingFactor * (stolen_percent - group.stolen_percent);
+  const bool is_new_primary =
+      std::exchange(group.reporting_index, primary_index) != primary_index || is_new;
+  if (is_new_primary) group.contention_score = 0;
+  const auto smooth = [&](double& mean, double sample) {
+    mean += (is_new_primary ? 1 : kSmoothingFactor) * (sample - mean);
+  };
+  smooth(group.round_trip_ms, report.round_trip_us / 1000.0);
+  smooth(group.flush_time_ms, report.flush_time_us / 1000.0);
+  smooth(group.stolen_percent, report.members[primary_index].host_load.stolen_percent);
   group.report = report;
   group.report_time = now;
   for (uint16_t index = 0; index < kMemberCount; ++index) {
@@ -203,7 +205,8 @@ std::optional<uint16_t> PrimaryBalancer::FindBestStandby(const Group& group, con
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     const Host* host = FindHost(group, index);
     if (index == group.primary_index || host == nullptr ||
-        group.eligible_times[index] <= group.report_time - kEligibilityDuration || !accept(*host))
+        group.eligible_times[index] <= group.report_time - kEligibilityDuration ||
+        !accept(*host, group.report.members[index]))
       continue;
     const std::pair cost(!host->CanAcceptPrimary(), host->EstimateDelay(group.GetRoleWork()));
     if (best_index && cost >= best_cost) continue;
@@ -228,8 +231,8 @@ std::optional<uint16_t> PrimaryBalancer::FindLessContendedStandby(TimePoint now,
   if (source == nullptr || source->lost_percent <= kContendedPercent) return std::nullopt;
   const bool is_chosen =
       group.report.is_pinned || group.report.primary_zone_member == group.primary_index;
-  return FindBestStandby(group, [&](const Host& target) {
-    return &target != source && target.CanAcceptPrimary() &&
+  return FindBestStandby(group, [&](const Host& target, const PlacementReport::Member& member) {
+    return &target != source && !member.was_recent_primary && target.CanAcceptPrimary() &&
            ComputeDelayRatio(group, *source, target) > kMinDelayRatio &&
            (!is_chosen ||
             target.available_share >= kSlowHostShareRatio * source->available_share) &&
@@ -243,10 +246,12 @@ bool PrimaryBalancer::CanReturn(TimePoint now, const Group& group, uint16_t targ
   const Host* source = FindHost(group, group.primary_index);
   const Host* target = FindHost(group, target_index);
   if (source == nullptr || target == nullptr || source == target) return true;
-  if (IsWithin(now, target->last_contention_time, kQuarantineDuration) ||
+  if ((group.report.was_moved && group.report.members[target_index].was_recent_primary) ||
+      IsWithin(now, target->last_contention_time, kQuarantineDuration) ||
       source->available_share >= kSlowHostShareRatio * target->available_share)
     return false;
   if (group.report.primary_zone_member == target_index) return true;
+  if (!target->CanAcceptPrimary()) return false;
   if (std::max(target->lost_percent, source->lost_percent) <= kContendedPercent) return true;
   Host relieved_source = *source;
   Host loaded_target = *target;
@@ -257,13 +262,15 @@ bool PrimaryBalancer::CanReturn(TimePoint now, const Group& group, uint16_t targ
 
 // The comparison of the hosts' shares covers steal, over a longer time than a primary's own rules.
 bool PrimaryBalancer::IsExplainedBySteal(const Group& group, HandoverCause cause) {
-  const Host* source = FindHost(group, group.primary_index);
-  const auto shares_host = [&](uint16_t offset) {
-    return FindHost(group, (group.primary_index + offset) % kMemberCount) == source;
+  const auto get_cpu_set_id = [](const PlacementReport::Member& member) {
+    return member.host_load.cpu_set_id;
   };
-  return (cause == HandoverCause::kSlowNetwork || cause == HandoverCause::kLastingPauses) &&
-         !shares_host(1) && !shares_host(2) &&
-         group.round_trip_ms < kMaxRoundTripMsPerStolenPercent * group.stolen_percent;
+  const auto& members = group.report.members;
+  if (std::ranges::count(members, get_cpu_set_id(members[group.primary_index]), get_cpu_set_id) > 1)
+    return false;
+  return cause == HandoverCause::kSlowDisk
+             ? group.flush_time_ms < kMaxFlushMsPerStolenPercent * group.stolen_percent
+             : group.round_trip_ms < kMaxRoundTripMsPerStolenPercent * group.stolen_percent;
 }
 
 void PrimaryBalancer::HandleProposal(TimePoint now, Group& group, HandoverRequest proposal) {
@@ -273,7 +280,7 @@ void PrimaryBalancer::HandleProposal(TimePoint now, Group& group, HandoverReques
       return;
   } else {
     if (IsExplainedBySteal(group, proposal.cause)) return;
-    proposal.target = FindBestStandby(group, [&](const Host& host) {
+    proposal.target = FindBestStandby(group, [&](const Host& host, const PlacementReport::Member&) {
       return !IsWithin(now, host.last_degradation_time, kQuarantineDuration);
     });
   }

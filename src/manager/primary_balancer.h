@@ -64,6 +64,7 @@ class PrimaryBalancer {
     double standby_work = 0;
     // Of the reporting member, in the last seconds.
     double round_trip_ms = 0;
+    double flush_time_ms = 0;
     double stolen_percent = 0;
     int contention_score = 0;
     std::optional<HandoverRequest> move;
@@ -73,13 +74,14 @@ class PrimaryBalancer {
   Host* FindHost(const Group& group, uint16_t member_index);
   void UpdateHosts(TimePoint now);
   void UpdateAvailableShares();
-  // Returns the standby that would be least delayed as the primary, among those that `accept`s.
+  // Returns the standby that would be least delayed as the primary, among those whose host and
+  // report `accept` approves.
   std::optional<uint16_t> FindBestStandby(const Group& group, const auto& accept);
   // Returns the source's delay over the target's delay after the move.
   double ComputeDelayRatio(const Group& group, const Host& source, const Host& target) const;
   std::optional<uint16_t> FindLessContendedStandby(TimePoint now, const Group& group);
   bool CanReturn(TimePoint now, const Group& group, uint16_t target_index);
-  bool IsExplainedBySteal(const Group& group, HandoverCause cause);
+  static bool IsExplainedBySteal(const Group& group, HandoverCause cause);
   void HandleProposal(TimePoint now, Group& group, HandoverRequest proposal);
   void RelieveContendedHosts(TimePoint now);
   void StartMove(TimePoint now, Group& group, HandoverRequest move);

@@ -99,6 +99,10 @@ bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
   return count > 0 && other.count > 0 && IsMuchSlower(total / count, other.total / other.count);
 }
 
+uint32_t PrimaryPlacement::Samples::GetMeanMicroseconds() const {
+  return count == 0 ? 0 : static_cast<uint32_t>(total / count / 1us);
+}
+
 bool PrimaryPlacement::Samples::HasSlowMean() const {
   return count > 0 && total >= count * kMinSlowRoundTrip;
 }
@@ -110,6 +114,7 @@ PrimaryPlacement::Samples PrimaryPlacement::Samples::SubtractFromMean(Duration d
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
   const std::optional<MemberIndex> previous_index = std::exchange(primary_index_, primary_index);
   if (!previous_index || previous_index == primary_index) return;
+  role_loss_times_[*previous_index] = now;
   if (primary_index == options_.preferred_member) return_time_ = now;
   if (previous_index != options_.preferred_member) return;
   const bool has_failed = return_time_ && now - *return_time_ < kStableTermDuration;
@@ -276,7 +281,7 @@ std::optional<HandoverRequest> PrimaryPlacement::EndWindow(Duration now,
       now - term_start_time_ < ComputeBackoff(kMinSuccessorTermDuration, 2 * (count - 1));
   if (must_stay) handover.reset();
   if (IsPlacedByManager()) {
-    report_ = BuildReport(observation);
+    report_ = BuildReport(now, observation);
     report_->proposal = handover;
   }
   window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
@@ -284,20 +289,23 @@ std::optional<HandoverRequest> PrimaryPlacement::EndWindow(Duration now,
   return handover;
 }
 
-PlacementReport PrimaryPlacement::BuildReport(const Observation& observation) const {
-  PlacementReport report{.is_pinned = state_.is_pinned};
+PlacementReport PrimaryPlacement::BuildReport(Duration now, const Observation& observation) const {
+  PlacementReport report{.is_pinned = state_.is_pinned,
+                         .was_moved = state_.degraded_predecessor_count > 0};
   report.members[member_index_].host_load = observation.host_load;
   Samples round_trips;
   for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
     const Samples& samples = window_.standbys[standby].round_trips;
     round_trips.Add(samples.total, samples.count);
+    const std::optional<Duration>& role_loss_time = role_loss_times_[GetMemberIndex(standby)];
     report.members[GetMemberIndex(standby)] = {
         window_.standbys[standby].host_load.value_or(HostLoad()),
         observation.can_standby_succeed[standby] &&
-            slow_standbys_[standby].count() < kDegradedWindowCount};
+            slow_standbys_[standby].count() < kDegradedWindowCount,
+        role_loss_time && now - *role_loss_time <= kMinMoveReversalDelay};
   }
-  if (round_trips.count > 0)
-    report.round_trip_us = static_cast<uint32_t>(round_trips.total / round_trips.count / 1us);
+  report.round_trip_us = round_trips.GetMeanMicroseconds();
+  report.flush_time_us = window_.own_flushes.GetMeanMicroseconds();
   if (options_.is_preferred_member_in_primary_zone)
     report.primary_zone_member = options_.preferred_member;
   return report;

@@ -77,7 +77,8 @@ class PrimaryPlacement {
     void Add(Duration sum, int64_t sample_count = 1);
     // False unless both have samples.
     bool IsMuchSlowerThan(const Samples& other) const;
-    bool HasSlowMean() const;  // For round trips.
+    uint32_t GetMeanMicroseconds() const;  // 0 without samples.
+    bool HasSlowMean() const;              // For round trips.
     Samples SubtractFromMean(Duration delay) const;
 
     Duration total{};
@@ -118,12 +119,13 @@ class PrimaryPlacement {
   std::optional<HandoverRequest> CheckDegradation(Duration now, const Observation& observation);
   std::optional<HandoverRequest> CheckCpuSteal(const Observation& observation);
   std::optional<HandoverRequest> CheckReturn(Duration now, const Observation& observation);
-  PlacementReport BuildReport(const Observation& observation) const;
+  PlacementReport BuildReport(Duration now, const Observation& observation) const;
 
   const MemberIndex member_index_;
   const PlacementOptions options_;
 
   std::optional<MemberIndex> primary_index_;
+  std::array<std::optional<Duration>, kMemberCount> role_loss_times_;
   std::optional<Duration> return_time_;  // When the preferred member last took over.
   int failed_return_count_ = 0;          // Consecutive returns after which it soon lost the role.
   uint64_t large_message_size_ = 0;

@@ -92,6 +92,17 @@ TEST_F(PrimaryMoveTest, PrimariesLeaveAContendedHostWithoutAnAbortAndReturnLater
   EXPECT_THAT(ListPrimaryIndexes(), Each(0));
 }
 
+TEST_F(PrimaryMoveTest, ANewManagerPrimaryUndoesNoRecentMove) {
+  BaseCluster::SetContendedHost(0);
+  simulation_.RunFor(14s);
+  BaseCluster::SetContendedHost(std::nullopt);
+  cluster_.deployment.FindPrimary(GetManagerId(0))->Kill();
+  simulation_.RunFor(290s);
+  EXPECT_THAT(ListPrimaryIndexes(), Each(Ne(0)));
+  simulation_.RunFor(15s);
+  EXPECT_THAT(ListPrimaryIndexes(), Each(0));
+}
+
 TEST_F(PrimaryMoveTest, MildPausesMoveAPrimaryOnlyIfTheyLast) {
   for (const Duration period : {100ms, 150ms, 200ms}) {
     RunWithPauses(6s, period / 2, period);

@@ -8,6 +8,8 @@
 #include <random>
 #include <vector>
 
+#include "recorded_steal.h"
+
 namespace snapshard::manager {
 namespace {
 
@@ -35,6 +37,7 @@ class ModelCluster {
     bool proposes_return = false;
     std::optional<HandoverCause> degradation;
     int failing_move_count = 0;
+    std::array<std::optional<TimePoint>, kMemberCount> role_loss_times;
   };
 
   struct Move {
@@ -71,7 +74,8 @@ class ModelCluster {
         if (!move || group.failing_move_count-- > 0) continue;
         const uint16_t target = move->target.value_or((group.primary_index + 1) % kMemberCount);
         moves.push_back({time, id, GetHost(id, group.primary_index), GetHost(id, target)});
-        group.primary_index = target;
+        group.role_loss_times[std::exchange(group.primary_index, target)] = now_;
+        if (move->cause != HandoverCause::kPreferredMember) group.report.was_moved = true;
         group.degradation.reset();
       }
     }
@@ -111,7 +115,8 @@ class ModelCluster {
                                 .cpu_count = 1,
                                 .process_millicores = static_cast<uint32_t>(
                                     (100 - host.foreign_percent) * 10 / member_count)},
-                               index != group.primary_index && group.can_succeed[index]};
+                               index != group.primary_index && group.can_succeed[index],
+                               group.role_loss_times[index] >= now_ - kMinMoveReversalDelay};
     }
     if (group.proposes_return && group.primary_index != 0)
       report.proposal = {HandoverCause::kPreferredMember, 0};
@@ -297,54 +302,26 @@ TEST(PrimaryBalancerTest, AnyConstantLoadSettles) {
   }
 }
 
-// The CPU steal in percent of the reference layout's 12 data hosts, in intervals of 27 s.
-constexpr Duration kStealInterval = 27s;
-constexpr std::array<std::array<uint8_t, 28>, 12> kRecordedSteal = {{
-    {49, 17, 30, 10, 20, 18, 33, 44, 35, 50, 45, 5,  18, 3,
-     12, 12, 17, 3,  8,  22, 22, 7,  26, 26, 20, 18, 32, 29},
-    {31, 26, 41, 28, 24, 23, 41, 37, 24, 23, 7,  7,  8,  14,
-     18, 4,  11, 24, 33, 12, 15, 18, 7,  9,  39, 29, 27, 38},
-    {5, 8, 35, 20, 47, 27, 52, 4,  5,  3,  18, 3, 24, 3,
-     3, 5, 13, 6,  2,  7,  18, 12, 11, 10, 6,  3, 12, 7},
-    {10, 17, 15, 20, 33, 30, 40, 16, 25, 35, 10, 10, 21, 38,
-     42, 51, 25, 17, 25, 33, 17, 17, 28, 8,  36, 6,  22, 7},
-    {8,  37, 30, 36, 23, 32, 31, 24, 27, 22, 36, 25, 34, 16,
-     22, 38, 31, 31, 29, 25, 25, 25, 34, 28, 18, 34, 21, 26},
-    {6,  22, 26, 23, 28, 17, 25, 17, 13, 12, 3,  7,  10, 7,
-     11, 14, 31, 13, 7,  3,  28, 8,  5,  14, 24, 12, 17, 10},
-    {23, 17, 26, 19, 18, 12, 14, 2, 5,  9,  5,  12, 5,  20,
-     42, 18, 17, 12, 3,  21, 33, 6, 22, 24, 29, 55, 53, 48},
-    {1,  17, 25, 3,  1,  1,  10, 57, 55, 45, 18, 11, 30, 43,
-     36, 30, 24, 37, 28, 26, 22, 13, 16, 22, 33, 26, 36, 31},
-    {12, 34, 20, 14, 16, 38, 11, 3,  14, 26, 1,  20, 38, 27,
-     29, 30, 19, 28, 33, 47, 3,  15, 23, 30, 20, 24, 8,  18},
-    {26, 25, 13, 12, 14, 19, 24, 16, 28, 21, 15, 24, 26, 31,
-     20, 27, 24, 27, 29, 28, 28, 24, 21, 19, 20, 20, 26, 22},
-    {41, 52, 41, 49, 47, 51, 25, 34, 18, 23, 7,  19, 34, 29,
-     30, 29, 9,  8,  42, 52, 27, 45, 39, 13, 19, 25, 13, 11},
-    {3,  9,  19, 22, 27, 21, 27, 18, 15, 15, 5,  34, 35, 44,
-     32, 14, 41, 27, 20, 13, 28, 37, 32, 23, 33, 44, 34, 18},
-}};
-
-// The reference layout under kRecordedSteal. Each host repeats a random row from a random column,
-// with further noise in each second. Steal and primaries slow a host's round trips, and its
-// primaries then propose a handover as PrimaryPlacement does.
+// The reference layout under recorded steal. Each host repeats a random row from a random column,
+// with further noise in each second. Steal and primaries slow a host's round trips and flushes, and
+// its primaries then propose a handover as PrimaryPlacement does.
 class StolenCluster : public ModelCluster {
  public:
-  explicit StolenCluster(uint32_t seed)
-      : ModelCluster(12, 64, /*rotates_members=*/true), generator_(seed) {
+  StolenCluster(const StealTraces& traces, uint32_t seed)
+      : ModelCluster(12, 64, /*rotates_members=*/true), traces_(traces), generator_(seed) {
     for (size_t index = 0; index < hosts.size(); ++index)
-      trace_offsets_.push_back(generator_() % (kRecordedSteal.size() * kRecordedSteal[0].size()));
+      trace_offsets_.push_back(generator_() % (traces_.size() * traces_[0].size()));
   }
 
   std::vector<Move> RunWithSteal(Duration duration) {
     std::vector<Move> moves;
     for (Duration time{}; time < duration; time += 1s, elapsed_time_ += 1s) {
       UpdateLoads();
+      if (elapsed_time_ % manager_term_duration == 0s) FailOverManager();
       for (Move move : Run(1s)) {
         move.time += time;
         moves.push_back(move);
-        terms_[move.group] = {elapsed_time_ + 15s, elapsed_time_ + 35s, {}};
+        terms_[move.group] = {elapsed_time_ + 15s, elapsed_time_ + 35s, {}, {}};
       }
       max_primary_count = std::max(max_primary_count, std::ranges::max(CountPrimaries()));
     }
@@ -353,6 +330,7 @@ class StolenCluster : public ModelCluster {
 
   std::array<int, 12> extra_foreign_percents{};
   std::array<Duration, 12> extra_round_trip_times{};
+  Duration manager_term_duration = 1h;
   int max_primary_count = 0;
 
  private:
@@ -360,6 +338,7 @@ class StolenCluster : public ModelCluster {
     Duration min_end_time{};
     Duration return_time{};
     std::bitset<7> slow_windows;
+    std::bitset<7> slow_flush_windows;
   };
 
   void UpdateLoads() {
@@ -367,8 +346,8 @@ class StolenCluster : public ModelCluster {
     const std::vector<int> primary_counts = CountPrimaries();
     for (size_t index = 0; index < hosts.size(); ++index) {
       const size_t offset = trace_offsets_[index];
-      const auto& trace = kRecordedSteal[offset % kRecordedSteal.size()];
-      const size_t column = offset / kRecordedSteal.size() + elapsed_time_ / kStealInterval;
+      const auto& trace = traces_[offset % traces_.size()];
+      const size_t column = offset / traces_.size() + elapsed_time_ / kStealInterval;
       const int percent = trace[column % trace.size()] * (75 + generator_() % 51) / 100;
       hosts[index].stolen_percent = percent;
       SetForeignLoad(index, std::min(percent + kTunnelPercent + extra_foreign_percents[index], 95),
@@ -391,6 +370,11 @@ class StolenCluster : public ModelCluster {
       group.degradation.reset();
       if (term.slow_windows.count() >= 4 && elapsed_time_ >= term.min_end_time)
         group.degradation = HandoverCause::kSlowNetwork;
+      const int percent = hosts[GetHost(id, group.primary_index)].stolen_percent;
+      group.report.flush_time_us = 1000 + percent * percent * (2 + generator_() % 3);
+      (term.slow_flush_windows <<= 1)[0] = group.report.flush_time_us >= 9000;
+      if (term.slow_flush_windows.count() >= 4 && elapsed_time_ >= term.min_end_time)
+        group.degradation = HandoverCause::kSlowDisk;
       const size_t preferred_index = GetHost(id, 0);
       if (hosts[preferred_index].stolen_percent >= 33 ||
           extra_round_trip_times[preferred_index] > 0ms)
@@ -399,6 +383,7 @@ class StolenCluster : public ModelCluster {
     }
   }
 
+  const StealTraces& traces_;
   std::mt19937 generator_;
   std::vector<size_t> trace_offsets_;
   std::array<Term, 64> terms_;
@@ -416,20 +401,31 @@ int CountUndoneMoves(const std::vector<ModelCluster::Move>& moves) {
 }
 
 TEST(PrimaryBalancerTest, RecordedStealMovesFewPrimariesAndUndoesNoMove) {
-  for (uint32_t seed = 1; seed <= 20; ++seed) {
-    SCOPED_TRACE(seed);
-    StolenCluster cluster(seed);
-    const auto moves = cluster.RunWithSteal(30min);
-    EXPECT_LE(moves.size(), 10);
-    EXPECT_EQ(CountUndoneMoves(moves), 0);
-    EXPECT_LE(cluster.max_primary_count, 8);
+  const struct {
+    const StealTraces* traces;
+    Duration manager_term_duration;
+    size_t max_move_count;
+  } kTestCases[] = {{&kEvenSteal, 1h, 10},
+                    {&kEvenSteal, 140s, 10},
+                    {&kUnevenSteal, 1h, 70},
+                    {&kUnevenSteal, 140s, 70}};
+  for (const auto& [traces, manager_term_duration, max_move_count] : kTestCases) {
+    for (uint32_t seed = 1; seed <= 20; ++seed) {
+      SCOPED_TRACE(seed);
+      StolenCluster cluster(*traces, seed);
+      cluster.manager_term_duration = manager_term_duration;
+      const auto moves = cluster.RunWithSteal(30min);
+      EXPECT_LE(moves.size(), max_move_count);
+      EXPECT_EQ(CountUndoneMoves(moves), 0);
+      EXPECT_LE(cluster.max_primary_count, 8);
+    }
   }
 }
 
 TEST(PrimaryBalancerTest, StealHidesNoStarvedHostAndNoSlowNetwork) {
   for (uint32_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
-    StolenCluster cluster(seed);
+    StolenCluster cluster(kEvenSteal, seed);
     cluster.RunWithSteal(2min);
     cluster.extra_foreign_percents[0] = 80;
     cluster.extra_round_trip_times[6] = 100ms;
