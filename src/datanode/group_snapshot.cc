@@ -1,6 +1,14 @@
 #include "datanode/group_snapshot.h"
 
+#include <algorithm>
+#include <limits>
+
 namespace snapshard::datanode {
+namespace {
+
+constexpr size_t kMaxSkippedWriterCount = 64;
+
+}  // namespace
 
 GroupSnapshot::GroupSnapshot(const GroupSnapshot& other)
     : InFlightLookup(other), snapshot_(other.snapshot_) {
@@ -15,15 +23,20 @@ void GroupSnapshot::RestrictToWriters(RecentWriters& writers, const SnapshotHead
 }
 
 WriterStatus GroupSnapshot::GetStatus(TransactionId transaction_id) const {
-  if (writers_ == nullptr || transaction_id < snapshot_.GetXmin() ||
-      transaction_id >= snapshot_.GetXmax()) {
+  if (transaction_id >= snapshot_.GetXmax()) return WriterStatus::kInFlight;
+  if (writers_ == nullptr || transaction_id < snapshot_.GetXmin()) {
     return snapshot_.IsVisible(transaction_id) ? WriterStatus::kFinished : WriterStatus::kInFlight;
   }
   return writers_->GetStatus(transaction_id, snapshot_.GetVersion());
 }
 
 bool GroupSnapshot::IsInFlight(TransactionId transaction_id) const {
-  const WriterStatus status = writers_->GetStatus(transaction_id, snapshot_.GetVersion());
+  const WriterStatus status = GetStatus(transaction_id);
+  if (status == WriterStatus::kInFlight && skipped_ids_ &&
+      std::ranges::count(*skipped_ids_, transaction_id) == 0) {
+    skipped_ids_->push_back(transaction_id);
+    if (skipped_ids_->size() > kMaxSkippedWriterCount) skipped_ids_.reset();
+  }
   if (status == WriterStatus::kUnknown &&
       (unknown_ids_.empty() || unknown_ids_.back() != transaction_id)) {
     unknown_ids_.push_back(transaction_id);
@@ -41,6 +54,16 @@ ScanSnapshot GroupSnapshot::BuildScanSnapshot() {
                       writers_->WatchStoredIds()};
   if (!HasUnknownIds()) scan_snapshot_ = result;
   return result;
+}
+
+std::optional<std::vector<TransactionId>> GroupSnapshot::ListSkippedWriters() const {
+  if (writers_ == nullptr || !skipped_ids_) return std::nullopt;
+  // A ScanSnapshot records nothing, so every spiller counts.
+  std::vector<TransactionId> ids = writers_->ListStoredIds(
+      snapshot_.GetVersion(), snapshot_.GetXmin(), std::numeric_limits<TransactionId>::max());
+  if (ids.size() > kMaxSkippedWriterCount) return std::nullopt;
+  ids.insert(ids.end(), skipped_ids_->begin(), skipped_ids_->end());
+  return ids;
 }
 
 }  // namespace snapshard::datanode

@@ -43,6 +43,13 @@ class GroupSnapshot final : private InFlightLookup {
   // Records unknown IDs like a lookup.
   ScanSnapshot BuildScanSnapshot();
 
+  // Precedes the first lookup.
+  void RecordSkippedWriters() { skipped_ids_.emplace(); }
+  void ForgetSkippedWriters() { skipped_ids_.reset(); }
+  // As data_protocol::Response::skipped_writer_ids. Requires: the snapshot is not below the
+  // horizon, so that only spilled rows of the row store can be invisible.
+  std::optional<std::vector<TransactionId>> ListSkippedWriters() const;
+
  private:
   void RestrictToWriters(RecentWriters& writers, const SnapshotHeader& header);
   bool IsInFlight(TransactionId transaction_id) const override;
@@ -52,6 +59,7 @@ class GroupSnapshot final : private InFlightLookup {
   Snapshot snapshot_;
   std::optional<ScanSnapshot> scan_snapshot_;  // Shared by the cursors of a request.
   mutable std::vector<TransactionId> unknown_ids_;
+  mutable std::optional<std::vector<TransactionId>> skipped_ids_;  // Reset when they are too many.
 };
 
 }  // namespace snapshard::datanode

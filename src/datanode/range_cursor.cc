@@ -34,6 +34,11 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   PrimaryContext& context = request_.GetContext();
   const bool uses_worker = !request_.GetMessage().acquires_locks &&
                            (request_.IsLargeScan() || examined_key_count_ >= kLargeScanKeyCount);
+  // A long scan is likely to skip a version, and would then run twice.
+  if (uses_worker && request_.GetMessage().reports_skipped_writers) {
+    request_.GetGroupSnapshot().ForgetSkippedWriters();
+    co_return MakeError(sql_state::kSerializationFailure, "the scan needs a confirmed snapshot");
+  }
   const size_t key_count_hint = std::max(min_row_count, examined_key_count_);
   const SliceLimit limit{
       std::min(key_count_hint, uses_worker ? kMaxWorkerSliceKeyCount : kMaxLoopSliceKeyCount)};

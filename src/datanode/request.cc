@@ -45,6 +45,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
       std::max(context_.max_xmin, message.snapshot.xmax - message.snapshot.xmin_offset);
   if (writers.CoversVersion(message.snapshot.version)) {
     snapshot_.emplace(writers, message.snapshot);
+    if (message.reports_skipped_writers) snapshot_->RecordSkippedWriters();
   } else if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot.version)) {
     snapshot_.emplace(*snapshot);
   } else {
@@ -347,6 +348,9 @@ void Request::SendResponse(Response response) {
       response.conflict_mode = transaction_->lock_request.mode;
   }
   response.conflict_key = conflict_key_;
+  if (message_.reports_skipped_writers && snapshot_ &&
+      !context_.state.IsBelowHorizon(message_.snapshot.version))
+    response.skipped_writer_ids = snapshot_->ListSkippedWriters();
   if (message_.is_serializable) {
     response.accesses = access_recorder_.TakeAccesses([&](std::string_view key) {
       return transaction_ != nullptr &&

@@ -78,7 +78,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   GroupSnapshot& GetGroupSnapshot() { return *snapshot_; }
   // Null for a read of a transaction without state here. Only for the loop's thread.
   LocalTransaction* GetTransaction() const { return transaction_; }
-  bool IsLargeScan() const { return fragment_->IsLargeScan(); }
+  // A provisional read does not rely on the planner's estimate, since it ends at the first sign of
+  // a large scan.
+  bool IsLargeScan() const { return fragment_->IsLargeScan() && !message_.reports_skipped_writers; }
 
   RowReader GetReader(const Snapshot& snapshot) const {
     return {snapshot, *buckets_, message_.transaction_id, message_.GetReadCommandId()};

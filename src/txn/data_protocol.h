@@ -109,6 +109,8 @@ struct Execute {
   // Its fragment may take increment locks: it is a READ COMMITTED statement, or a provisional first
   // one.
   bool accepts_increments = false;
+  // It belongs to a provisional read. It fails rather than move to a scan worker.
+  bool reports_skipped_writers = false;
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
@@ -117,7 +119,8 @@ struct Execute {
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
                    skipped_row_count, fragment_id, arguments, history_position, latest_version,
                    read_command_offset, map_version, is_serializable)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(source_groups), AddedIn<6>(accepts_increments))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(source_groups), AddedIn<6>(accepts_increments),
+                         AddedIn<6>(reports_skipped_writers))
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -394,10 +397,13 @@ struct Response {
   bool has_lock_queue = false;            // As in LockTable::HasLongQueue(), for the transaction.
   std::vector<KeyAccess> accesses;        // Since the previous response.
   bool has_contended_increments = false;  // A Prepare would now need an IncrementOrder.
+  // For Execute::reports_skipped_writers: the writers of all versions that the request has met so
+  // far, and that its snapshot does not see. Absent if they are too many, or not known.
+  std::optional<std::vector<TransactionId>> skipped_writer_ids;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
                    predecessor_ids, timestamp, published_writes, has_lock_queue, accesses)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(has_contended_increments))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(has_contended_increments), AddedIn<6>(skipped_writer_ids))
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.

@@ -21,6 +21,7 @@ struct SnapshotHeader {
 // An in-flight list that is stored outside its snapshot.
 class InFlightLookup {
  public:
+  // Also true for the IDs from xmax on.
   virtual bool IsInFlight(TransactionId transaction_id) const = 0;
 
  protected:
@@ -48,9 +49,8 @@ class Snapshot {
   // committed.
   bool IsVisible(TransactionId transaction_id) const {
     if (transaction_id < xmin_) return true;
-    if (transaction_id >= xmax_) return false;
-    return external_list_ == nullptr ? !table_->IsInFlight(transaction_id, version_)
-                                     : !external_list_->IsInFlight(transaction_id);
+    if (external_list_ != nullptr) return !external_list_->IsInFlight(transaction_id);
+    return transaction_id < xmax_ && !table_->IsInFlight(transaction_id, version_);
   }
 
   SnapshotVersion GetVersion() const { return version_; }

@@ -253,6 +253,13 @@ class Transaction : public StatementTransaction {
   // Returns the groups to which the attempt has sent requests that acquire locks.
   virtual std::vector<GroupId> ListParticipants() const { return {}; }
 
+  // Returns the loop's newest snapshot, for one statement without locks whose results the caller
+  // holds back. Returns null unless it has the transaction's catalog and is likely to be current.
+  virtual std::shared_ptr<const RetainedSnapshot> StartProvisionalRead() { return nullptr; }
+  // Whether the responses so far are those of a snapshot with every commit that was acknowledged
+  // before that call. Requires: a later call of ConfirmSnapshot() has succeeded.
+  virtual bool IsProvisionalReadValid() const { return false; }
+
   // READ COMMITTED. These require that the transaction is not one-shot.
 
   // Precedes the statement's first command.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/fragment_stream.h"
@@ -259,6 +260,15 @@ std::vector<GroupId> DistributedTransaction::ListParticipants() const {
   for (const Participant& participant : attempt_.participants)
     groups.push_back(participant.client->GetRoute().group);
   return groups;
+}
+
+std::shared_ptr<const RetainedSnapshot> DistributedTransaction::StartProvisionalRead() {
+  if (GetActiveClusterVersion() < 6 || !cluster_.proxy.IsConnected() ||
+      cluster_.snapshots.GetCatalog()->version != GetCatalog()->version)
+    return nullptr;
+  auto snapshot = cluster_.proxy.ShareCachedSnapshot();
+  attempt_.scopes.StartProvisionalRead(snapshot);
+  return snapshot;
 }
 
 std::unique_ptr<RestartableStatement> DistributedTransaction::StartRestartableStatement() {

@@ -74,6 +74,12 @@ class DistributedTransaction final : public Transaction {
   Status AbandonCall(const Status& error) override;
   std::vector<GroupId> ListParticipants() const override;
 
+  std::shared_ptr<const RetainedSnapshot> StartProvisionalRead() override;
+  bool IsProvisionalReadValid() const override {
+    return ValidateProvisionalRead(attempt_.scopes.GetTop().reads.provisional_read,
+                                   attempt_.scopes.GetShared());
+  }
+
   std::unique_ptr<RestartableStatement> StartRestartableStatement() override;
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override {
     return attempt_.scopes.GetTop().snapshot;

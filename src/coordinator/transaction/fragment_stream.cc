@@ -136,7 +136,8 @@ void FragmentStream::SendRequest() {
       .read_command_offset = request_.read_command_offset,
       .map_version = request_.map_version,
       .is_serializable = attempt_.scopes.GetIsolation() == Isolation::kSerializable,
-      .source_groups = request_.source_groups};
+      .source_groups = request_.source_groups,
+      .reports_skipped_writers = read_mode_.rule == ScopeStack::ReadRule::kProvisionalRead};
   execute.accepts_increments =
       request_.has_increment_plan && !request_.is_final && request_.read_command_offset == 0 &&
       attempt_.scopes.GetIsolation() == Isolation::kReadCommitted &&
@@ -235,7 +236,8 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
       attempt_.FindParticipant(GetClient())->has_failed_in_one_chain =
           response.predecessor_ids.size() <= 1;
     }
-    if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
+    if (response.status.HasCode(sql_state::kSnapshotTooOld) &&
+        read_mode_.rule != ScopeStack::ReadRule::kProvisionalRead) {
       // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry
       // 40001.
       return Fail(

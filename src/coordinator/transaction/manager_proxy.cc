@@ -583,6 +583,7 @@ void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   }
   snapshots_.Update(update.snapshot, update.catalog.get());
   table_uses_.Update(update.table_uses);
+  if (!update.routes.empty()) snapshots_.RecordRouteChange();
   for (const auto& route : update.routes) observer_.HandleRoute(route);
 }
 

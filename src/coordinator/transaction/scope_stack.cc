@@ -43,6 +43,13 @@ bool RecordCommandOrder(ReadSet& reads, const FragmentRequest& request,
          (request.acquires_locks && HasAwaitedHolder(response));
 }
 
+void RecordSkippedWriters(ProvisionalRead& read, const data_protocol::Response& response) {
+  constexpr size_t kMaxSkippedWriterCount = 4096;
+  const auto& ids = response.skipped_writer_ids;
+  if (!ids || read.skipped_writer_ids.size() > kMaxSkippedWriterCount) return read.snapshot.reset();
+  read.skipped_writer_ids.insert(read.skipped_writer_ids.end(), ids->begin(), ids->end());
+}
+
 void RecordWait(ReadSet& reads, CommandId command_id) {
   reads.first_waiting_command_id = std::min(reads.first_waiting_command_id, command_id);
 }
@@ -145,11 +152,14 @@ bool ScopeStack::HasUnconfirmedVersion() const {
 
 ScopeStack::ReadMode ScopeStack::ChooseReadMode(const FragmentRequest& request) const {
   const StatementScope& scope = GetTop();
-  CHECK(!IsProvisional() || IsOneShot() || (request.acquires_locks && !request.is_final));
   if (request.retained_snapshot != nullptr) {
     CHECK(!request.acquires_locks);
-    return {std::static_pointer_cast<const SharedSnapshot>(request.retained_snapshot), scope.id};
+    auto snapshot = std::static_pointer_cast<const SharedSnapshot>(request.retained_snapshot);
+    const bool is_provisional = snapshot == scope.reads.provisional_read.snapshot.lock();
+    return {std::move(snapshot), scope.id,
+            is_provisional ? ReadRule::kProvisionalRead : ReadRule::kSnapshot};
   }
+  CHECK(!IsProvisional() || IsOneShot() || (request.acquires_locks && !request.is_final));
   if (request.uses_latest_snapshot) {
     CHECK(scope.latest_snapshot != nullptr);
     return {scope.latest_snapshot, scope.id};
@@ -172,6 +182,10 @@ ScopeStack::ResponseEffect ScopeStack::RecordResponse(const FragmentRequest& req
                                                       bool has_attempt_failed) {
   StatementScope& scope = FindSender(mode);
   ReadSet& reads = scope.reads;
+  if (mode.rule == ReadRule::kProvisionalRead) {
+    RecordSkippedWriters(reads.provisional_read, response);
+    return {};
+  }
   const bool has_unlocked_read = response.snapshot_use.has_unlocked_read;
   const SnapshotVersion required_version = response.snapshot_use.required_version;
   if (GetDepth() > kOutermostStatementIndex + 1 && &scope != &scopes_[kOutermostStatementIndex]) {

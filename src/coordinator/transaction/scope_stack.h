@@ -18,7 +18,8 @@ namespace snapshard::coordinator {
 class ScopeStack {
  public:
   enum class ReadRule : uint8_t {
-    kSnapshot,  // A row that has changed since the snapshot fails the request.
+    kSnapshot,         // A row that has changed since the snapshot fails the request.
+    kProvisionalRead,  // The request takes no lock, and reports the versions that it skips.
     // The request waits for each lock and reads the newest version. Afterwards,
     kOneShot,    // the transaction can run again, or
     kStatement,  // the statement can.
@@ -30,7 +31,7 @@ class ScopeStack {
     ReadRule rule = ReadRule::kSnapshot;
     bool is_snapshot_provisional = false;
 
-    bool LocksFirst() const { return rule != ReadRule::kSnapshot; }
+    bool LocksFirst() const { return rule >= ReadRule::kOneShot; }
   };
 
   struct ResponseEffect {
@@ -69,6 +70,9 @@ class ScopeStack {
     scopes_.back().latest_snapshot = std::move(snapshot);
   }
   void RecordCatalogRead() { scopes_.back().reads.has_read_catalog = true; }
+  void StartProvisionalRead(const std::shared_ptr<const SharedSnapshot>& snapshot) {
+    scopes_.back().reads.provisional_read = {snapshot};
+  }
   void EndStatement();
   bool UsesStatementSnapshots() const {
     return isolation_ == Isolation::kReadCommitted && !IsOneShot();

@@ -30,6 +30,7 @@ std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) 
   shared->snapshot = GetLatest();
   shared->catalog = catalog_;
   shared->bucket_map = ShareBucketMap(GetLatest().GetVersion());
+  shared->route_revision = route_revision_;
   shared->creation_time = now;
   in_use_.push_back(*shared);
   return shared;

@@ -28,6 +28,7 @@ struct SharedSnapshot
   Snapshot snapshot;
   std::shared_ptr<const CatalogImage> catalog;
   std::shared_ptr<const BucketMap> bucket_map;
+  uint64_t route_revision = 0;  // Differs between snapshots that may have different primaries.
   TimePoint creation_time;
 };
 
@@ -44,6 +45,7 @@ class SnapshotCache {
   std::shared_ptr<const BucketMap> ShareBucketMap(SnapshotVersion version) const;
   // Precedes the Update() that came with it.
   void SetLayout(std::shared_ptr<const BucketLayout> layout) { layout_ = std::move(layout); }
+  void RecordRouteChange() { ++route_revision_; }
 
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
@@ -65,6 +67,7 @@ class SnapshotCache {
   SnapshotMirror mirror_;
   std::shared_ptr<const BucketLayout> layout_;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
+  uint64_t route_revision_ = 0;
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;
   std::vector<std::pair<PinnedSnapshot, std::weak_ptr<const RetainedSnapshot>>> imported_pins_;

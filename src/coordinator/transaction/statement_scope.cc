@@ -93,6 +93,17 @@ Verdict ValidateReads(const StatementScope& scope, const LatestState& latest, bo
   return scope.IsConfirmed() || follows_reads ? kAccept : kConfirm;
 }
 
+bool ValidateProvisionalRead(const ProvisionalRead& read, const SharedSnapshot& confirmed) {
+  const std::shared_ptr<const SharedSnapshot> used = read.snapshot.lock();
+  const auto has_finished_since = [&](TransactionId id) {
+    return confirmed.snapshot.IsVisible(id) && !used->snapshot.IsVisible(id);
+  };
+  return used != nullptr && used->catalog->version == confirmed.catalog->version &&
+         used->bucket_map->version == confirmed.bucket_map->version &&
+         used->route_revision == confirmed.route_revision &&
+         std::ranges::none_of(read.skipped_writer_ids, has_finished_since);
+}
+
 StatementHistory RecordRestart(const StatementScope& scope) {
   StatementHistory history = scope.history;
   if (IsConflict(scope.outcome)) {

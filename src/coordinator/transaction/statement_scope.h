@@ -24,6 +24,13 @@ struct AwaitedLock {
   LockMode mode = LockMode::kUpdate;
 };
 
+// A statement without locks that runs under the loop's newest snapshot, beside the request for a
+// confirmed one.
+struct ProvisionalRead {
+  std::weak_ptr<const SharedSnapshot> snapshot;  // Expires with the statement, or with its failure.
+  std::vector<TransactionId> skipped_writer_ids;  // As in data_protocol::Response.
+};
+
 // What the results of a scope depend on.
 struct ReadSet {
   // The oldest snapshot under which it has read without a lock.
@@ -40,6 +47,8 @@ struct ReadSet {
   // At READ COMMITTED: the tables of the unlocked reads that must see the holders of earlier locks
   // of this scope. May include kUnknownTableId.
   std::set<ObjectId> unlocked_table_ids;
+
+  ProvisionalRead provisional_read;
 
   // It has used a definition that no table lock protects, such as a routine or a view.
   bool has_read_catalog = false;
@@ -126,6 +135,10 @@ enum class Verdict : uint8_t {
 // Decides whether the results of `scope` count. With `follows_reads`, `latest` includes a snapshot
 // that was requested after those results, and the verdict is not kConfirm.
 Verdict ValidateReads(const StatementScope& scope, const LatestState& latest, bool follows_reads);
+
+// Whether `read` has had the results that it would have under the manager's list at its start.
+// Requires: `confirmed` was requested after that start.
+bool ValidateProvisionalRead(const ProvisionalRead& read, const SharedSnapshot& confirmed);
 
 // Returns the history of the execution that follows that of `scope`.
 StatementHistory RecordRestart(const StatementScope& scope);

@@ -159,6 +159,16 @@ bool TestAllRoots(const ExecutablePlan& plan, const auto& predicate) {
          });
 }
 
+bool IsPureRead(const ExecutablePlan& plan) {
+  PlanInspector inspector;
+  const auto inspect_tree = [&](const PhysicalNode& root) {
+    inspector.InspectNode(root, /*precedes_request=*/false);
+    return !inspector.has_other_session_use && !inspector.uses_sequences;
+  };
+  return TestAllRoots(plan, inspect_tree) && inspector.has_read_request &&
+         (plan.fallback == nullptr || IsPureRead(*plan.fallback));
+}
+
 }  // namespace
 
 bool LocksAllReads(const ExecutablePlan& plan) {
@@ -189,7 +199,8 @@ bool HasOnDemandVariant(const ExecutablePlan& plan) {
 }
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
-  if (!plan.acquires_locks || plan.fallback != nullptr || HasNonWaitingLock(plan)) return {};
+  if (!plan.acquires_locks) return {.is_pure_read = IsPureRead(plan)};
+  if (plan.fallback != nullptr || HasNonWaitingLock(plan)) return {};
   // A successor would start with that role.
   if (std::ranges::any_of(plan.deferred_steps, NeedsOwnerRole)) return {};
   PlanInspector inspector;

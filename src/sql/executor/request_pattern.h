@@ -19,6 +19,8 @@ struct RequestPattern {
   bool can_start_early = false;
   // Also, no request depends on the result of another.
   bool is_single_round = false;
+  // Unlike the others: it only reads tables, and does not use the session, so it can be repeated.
+  bool is_pure_read = false;
 };
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);

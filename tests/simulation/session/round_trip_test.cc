@@ -128,12 +128,12 @@ const Shape kShapes[] = {
      6,
      7,
      8},
-    {"ReadByGlobalKey", {"SELECT balance FROM accounts WHERE handle = 'handle' || $1"}, 3, 3, 3},
+    {"ReadByGlobalKey", {"SELECT balance FROM accounts WHERE handle = 'handle' || $1"}, 2, 3, 2},
     {"Reads",
      {"SELECT balance FROM accounts WHERE id = $1", "SELECT balance FROM accounts WHERE id = $2"},
      3,
      3,
-     4},
+     3},
 };
 
 enum class Mode : uint8_t { kPipeline, kQueryString, kUnprepared, kInteractive, kReadCommitted };

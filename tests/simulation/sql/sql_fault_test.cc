@@ -61,6 +61,9 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
   workload.CountResults(summary.counts);
   CopyContentionCounters(summary.counts);
+  for (const char* name :
+       {"coordinator_provisional_reads_total", "coordinator_repeated_reads_total"})
+    summary.counts[name] = GetCounterValue(name);
   summary.counts["seconds"] = cluster.simulation.GetTime() / std::chrono::seconds(1);
   return summary;
 }

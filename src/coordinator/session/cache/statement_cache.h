@@ -123,6 +123,26 @@ struct PlannedStatement {
   std::unique_ptr<const PlanMemory> memory;       // Null below PlanMemory::kMinSize.
 };
 
+// Suspends a statement's provisional reads for a number of executions that doubles with each
+// consecutive one that has had to be repeated.
+class ProvisionalReadHistory {
+ public:
+  bool AdmitExecution() {
+    return std::exchange(remaining_count_, std::max(remaining_count_ - 1, 0)) == 0;
+  }
+  void RecordOutcome(bool is_accepted) {
+    remaining_count_ = is_accepted ? 0 : next_suspended_count_;
+    next_suspended_count_ =
+        is_accepted ? 0 : std::min(2 * remaining_count_ + 1, kMaxSuspendedCount);
+  }
+
+ private:
+  static constexpr int kMaxSuspendedCount = 255;
+
+  int remaining_count_ = 0;
+  int next_suspended_count_ = 0;
+};
+
 // One statement and its most recently used plans.
 class ParsedStatement {
  public:
@@ -149,6 +169,8 @@ class ParsedStatement {
   // Null outside a routine.
   const sql::VariableNames* GetVariableNames() const { return variable_names_.get(); }
 
+  ProvisionalReadHistory& GetProvisionalReadHistory() { return provisional_read_history_; }
+
   // The estimated size of the tree and of one plan.
   int64_t GetMemorySize();
   // Charges GetMemorySize() once for all prepared statements that hold the result.
@@ -174,6 +196,7 @@ class ParsedStatement {
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
   // Sessions share these while any of them has one prepared.
   std::vector<std::weak_ptr<const PlannedStatement>> uncached_plans_;
+  ProvisionalReadHistory provisional_read_history_;
 };
 
 struct ParsedText {

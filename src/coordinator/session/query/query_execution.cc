@@ -249,8 +249,8 @@ std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedSt
   Transaction& transaction = session.block.GetTransaction();
   // Such a statement may be undone, so it cannot prepare, and its cursor may outlast it.
   const bool uses_statement_snapshot = session.block.UsesStatementSnapshots();
-  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
-  if (uses_statement_snapshot && !plan.acquires_locks)
+  std::shared_ptr<const RetainedSnapshot> retained_snapshot = options.provisional_snapshot;
+  if (uses_statement_snapshot && !plan.acquires_locks && retained_snapshot == nullptr)
     retained_snapshot =
         options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
   return sql::Execution::Start(
@@ -466,7 +466,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                                              PreparedStatement& prepared,
                                                              const ExecutionOptions& options) {
   // A system view runs its queries within any later fetch of its cursor.
-  if (session.block.IsSnapshotExpired() && !prepared.plan->acquires_locks)
+  const bool is_provisional = options.provisional_snapshot != nullptr;
+  if (session.block.IsSnapshotExpired() && !prepared.plan->acquires_locks && !is_provisional)
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   const PlannedStatement& plan = *prepared.plan;
@@ -503,7 +504,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
     transaction.RecordCatalogRead();
   const bool has_current_snapshot =
       session.block.UsesStatementSnapshots() || !session.block.HasRunQueryOrDdl();
-  session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
+  if (!is_provisional)
+    session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   if (!IsRestartable(session.block, plan))
     co_return StartPlan(session, plan, std::move(variant), options, has_current_snapshot);
   co_return StartRestartableExecution(

@@ -60,6 +60,8 @@ struct ExecutionOptions {
   sql::VirtualTableSource* virtual_tables = nullptr;           // Null for the session itself.
   std::optional<CommandId> read_command_id;                    // As in sql::ExecutionArguments.
   const sql::CallingStatement::ReadView* read_view = nullptr;  // For a query of a stable routine.
+  // Of Transaction::StartProvisionalRead(). The caller calls RecordQuery() if the result counts.
+  std::shared_ptr<const RetainedSnapshot> provisional_snapshot;
 };
 
 // Precedes a write or DDL, which the locking queries that are already bound must not see.

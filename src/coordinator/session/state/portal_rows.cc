@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace snapshard {
+namespace {
+
+constexpr size_t kMaxFilledRowCount = 1024;
+
+}  // namespace
 
 Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
   if (failure_reason_ != nullptr) {
@@ -14,27 +19,38 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
     while (!started_refill_->task.IsDone()) co_await started_refill_->progress.Wait();
     const std::unique_ptr<StartedRefill> refill = std::move(started_refill_);
     batch_ = std::move(refill->batch);
-    co_return FinishRead(refill->task.TakeResult());
+    co_return FinishRead(std::move(refill->status));
   }
   if (execution_ != nullptr)
     co_return FinishRead(co_await execution_->ReadRows(batch_, needed_row_count));
   co_return LoadStoredRow();
 }
 
-void PortalRows::StartRefill(Condition& progress) {
+void PortalRows::StartRefill(Condition& progress, bool fills_batch) {
   started_refill_ = std::make_unique<StartedRefill>(progress);
   execution_->SetLastRequestHandler([this] {
     has_sent_last_request_ = true;
     started_refill_->progress.NotifyAll();
   });
-  started_refill_->task = RunStartedRefill();
+  started_refill_->task = RunStartedRefill(fills_batch);
   started_refill_->task.Start();
 }
 
-Task<Status> PortalRows::RunStartedRefill() {
-  Status status = co_await execution_->ReadBatch(started_refill_->batch);
-  started_refill_->progress.NotifyAll();
-  co_return status;
+Task<> PortalRows::RunStartedRefill(bool fills_batch) {
+  auto& [batch, progress, status, task] = *started_refill_;
+  status = co_await execution_->ReadBatch(batch);
+  for (sql::RowBatch next_batch; fills_batch && status.IsOk() && !execution_->IsFinished() &&
+                                 !batch.IsFull(kMaxFilledRowCount);) {
+    status = co_await execution_->ReadBatch(next_batch);
+    for (size_t index = 0; index < next_batch.GetRowCount(); ++index)
+      batch.MoveRow(next_batch.GetRow(index));
+  }
+  progress.NotifyAll();
+}
+
+Task<bool> PortalRows::WaitForWholeResult() {
+  while (IsRefillRunning()) co_await started_refill_->progress.Wait();
+  co_return !started_refill_->status.IsOk() || execution_->IsFinished();
 }
 
 Status PortalRows::LoadStoredRow() {

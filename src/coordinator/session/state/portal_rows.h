@@ -33,7 +33,10 @@ class PortalRows {
   Task<Status> Refill(uint64_t needed_row_count = UINT64_MAX);
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
   // `progress` is notified when the result of one of the next three functions changes.
-  void StartRefill(Condition& progress);
+  // With `fills_batch`, it reads on until the execution has ended or the batch is full.
+  void StartRefill(Condition& progress, bool fills_batch = false);
+  // Awaits that refill without consuming it. Returns whether it has all rows, or the error.
+  Task<bool> WaitForWholeResult();
   bool IsRefillRunning() const {
     return started_refill_ != nullptr && !started_refill_->task.IsDone();
   }
@@ -66,10 +69,11 @@ class PortalRows {
 
     sql::RowBatch batch;
     Condition& progress;
-    Task<Status> task;
+    Status status;
+    Task<> task;
   };
 
-  Task<Status> RunStartedRefill();
+  Task<> RunStartedRefill(bool fills_batch);
   void DiscardRows(const char* failure_reason);
   Status FinishRead(Status status);
   Status LoadStoredRow();

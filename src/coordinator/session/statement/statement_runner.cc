@@ -3,6 +3,7 @@
 #include "common/metrics.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/query/wide_rows.h"
+#include "coordinator/session/statement/provisional_read.h"
 #include "coordinator/session/statement/utility_statements.h"
 #include "pgwire/message_writer.h"
 #include "runtime/computation_scheduler.h"
@@ -158,6 +159,11 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     CO_RETURN_IF_ERROR(co_await session.block.WaitForAdmission());
   if (may_run_provisionally && session.block.TakeProvisionalSnapshot()) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
+    if (has_result) co_return Status();
+  }
+  if (portal.prepared->plan->request_pattern.is_pure_read) {
+    CO_ASSIGN_OR_RETURN(const bool has_result,
+                        co_await TryProvisionalRead(session, portal, position));
     if (has_result) co_return Status();
   }
   if (session.block.IsReadCommitted()) {
