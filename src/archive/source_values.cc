@@ -74,10 +74,9 @@ Status ReplaySteps(const GroupArchive& archive, LogIndex last_index, LogIndex& i
     const std::vector<manager::Command> commands = manager::DecodeStep(payload);
     state.ApplyStep(commands);
     for (const manager::Command& command : commands) {
-      const auto* batch = std::get_if<manager::Batch>(&command);
-      if (batch == nullptr || !peaks) continue;
-      for (const SequenceOperation& operation : batch->sequence_operations)
-        peaks->RecordPosition(operation.counter_id, state);
+      if (!peaks) continue;
+      for (const ObjectId counter_id : manager::ListMovedSequences(command))
+        peaks->RecordPosition(counter_id, state);
     }
   }
   return {};

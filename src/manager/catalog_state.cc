@@ -149,6 +149,11 @@ std::optional<SequencePosition> CatalogState::ApplySequenceOperation(
   return std::exchange(entry->second, operation.ApplyTo(entry->second));
 }
 
+void CatalogState::SetLastSequenceValue(ObjectId counter_id, int64_t value) {
+  const auto entry = sequence_positions_.find(counter_id);
+  if (entry != sequence_positions_.end()) entry->second.last_value = value;
+}
+
 void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
   dropped_storage_.erase(dropped_storage_.begin(), dropped_storage_.upper_bound(through_version));
 }

@@ -57,6 +57,7 @@ class CatalogState {
   uint64_t ApplyCounterOperation(const session_protocol::CounterOperation& operation);
   // Returns the previous position, unless the operation is outdated and has no effect.
   std::optional<SequencePosition> ApplySequenceOperation(const SequenceOperation& operation);
+  void SetLastSequenceValue(ObjectId counter_id, int64_t value);
   void ForgetDroppedStorage(SnapshotVersion through_version);
 
   void EncodeTo(Encoder& encoder) const;

@@ -103,11 +103,32 @@ struct ChangeLayout {
                    write_positions)
 };
 
+// Moves sequences to the ends of their blocks, or back to their last issued values. A sequence
+// without a position is ignored.
+struct AssignSequences {
+  std::map<ObjectId, int64_t> last_values;  // By counter ID.
+  SNAPSHARD_FIELDS(last_values)
+  SNAPSHARD_ADDED_IN(6)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
                              RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot,
-                             RecordOverdueTime>;
+                             RecordOverdueTime, AssignSequences>;
+
+// Returns the counter IDs of the sequences that `command` may move.
+inline std::vector<ObjectId> ListMovedSequences(const Command& command) {
+  std::vector<ObjectId> counter_ids;
+  if (const auto* batch = std::get_if<Batch>(&command)) {
+    for (const auto& operation : batch->sequence_operations)
+      counter_ids.push_back(operation.counter_id);
+  } else if (const auto* assignment = std::get_if<AssignSequences>(&command)) {
+    for (const auto& [counter_id, value] : assignment->last_values)
+      counter_ids.push_back(counter_id);
+  }
+  return counter_ids;
+}
 
 // Appends the encoding of a Command that holds the Batch whose encoding is `encoded_batch`.
 inline void AppendEncodedBatch(std::string_view encoded_batch, std::string& step) {

@@ -250,22 +250,38 @@ void ManagerPrimary::AdaptUpdate(Connection& connection,
   }
 }
 
-Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
+Status ManagerPrimary::Handle(Connection& connection,
+                              const session_protocol::ReadSnapshot& request) {
   RETURN_IF_ERROR(CheckKnownVersion(request.known_version, store_.GetState()));
   connection.sent_version = std::max(connection.sent_version, request.known_version);
   ++connection.unanswered_read_count;
-  AnswerSnapshotReads(connection);
+  AnswerSnapshotReads(connection, request.sequence_draws);
   return {};
 }
 
-void ManagerPrimary::AnswerSnapshotReads(Connection& connection) {
+void ManagerPrimary::AnswerSnapshotReads(Connection& connection,
+                                         std::span<const SequenceOperation> last_draws) {
   if (!IsHistoryIdApplied() || !is_state_confirmed_) return;
   for (; connection.unanswered_read_count > 0; --connection.unanswered_read_count) {
     session_protocol::SnapshotRead reply{
         .epoch = log_.GetEpoch(), .update = BuildStateUpdate(store_, connection.sent_version)};
     AdaptUpdate(connection, reply.update);
+    if (connection.unanswered_read_count == 1 && !last_draws.empty())
+      reply.previous_sequence_positions = DrawValues(connection.session_id, last_draws);
     SendInParts(*connection.link, std::move(reply));
   }
+}
+
+std::vector<std::optional<SequencePosition>> ManagerPrimary::DrawValues(
+    SessionId session_id, std::span<const SequenceOperation> draws) {
+  std::vector<std::optional<SequencePosition>> positions;
+  // DDL does not wait for the locks of an expired session, and only a batch reports that expiry.
+  if (store_.GetState().FindLiveSession(session_id) == nullptr) return positions;
+  AssignSequences extensions;
+  for (const SequenceOperation& draw : draws)
+    positions.push_back(sequence_blocks_.DrawValues(draw, extensions));
+  if (!extensions.last_values.empty()) AddCommand(std::move(extensions), {});
+  return positions;
 }
 
 Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
@@ -290,8 +306,10 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   std::string encoded_batch;
   if (!submit.batch.unserializable_ids.empty())
     submit.encoded_batch = encoded_batch = Encode(submit.batch);
-  // The reply needs only the batch's name.
-  Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
+  // The reply needs only the batch's name and its sequences.
+  Batch name{.session_id = submit.batch.session_id,
+             .sequence = submit.batch.sequence,
+             .sequence_operations = submit.batch.sequence_operations};
   Batch batch = std::exchange(submit.batch, std::move(name));
   AddCommand(std::move(batch), {connection.id, std::move(submit)});
   return {};
@@ -409,9 +427,14 @@ void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
                                      std::exchange(unlogged_applied_indexes_, {})},
                  {});
   }
+  SequenceBlocks::EnclosingCommands assignments;
+  if (const auto* batch = std::get_if<Batch>(&command))
+    assignments = sequence_blocks_.HandleLoggedOperations(batch->sequence_operations);
+  if (!assignments.before.last_values.empty()) AppendToStep(std::move(assignments.before), {});
   AppendToStep(std::move(command), std::move(request));
-  // The next call may append two commands.
-  if (next_step_.commands.size() + 2 > kMaxStepCommandCount ||
+  if (!assignments.after.last_values.empty()) AppendToStep(std::move(assignments.after), {});
+  // The next call may append four commands.
+  if (next_step_.commands.size() + 4 > kMaxStepCommandCount ||
       next_step_bytes_.size() >= kStepSizeThreshold) {
     ProposeStep();
   } else {
@@ -428,6 +451,7 @@ void ManagerPrimary::ProposeStep() {
   if (next_step_.commands.empty()) return;
   next_step_.index = log_.Propose(std::exchange(next_step_bytes_, {}));
   proposed_steps_.push_back(std::exchange(next_step_, {}));
+  sequence_blocks_.RecordProposedStep();
 }
 
 std::optional<std::vector<Command>> ManagerPrimary::TakeProposedCommands(LogIndex index) {
@@ -442,6 +466,7 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
   const std::vector<PendingRequest> requests = std::move(proposed_steps_.front().requests);
   std::vector<Function<void()>> callbacks = std::move(proposed_steps_.front().callbacks);
   proposed_steps_.pop_front();
+  sequence_blocks_.RecordAppliedStep();
   CHECK_EQ(requests.size(), opened_session_ids.size());
   const ManagerState& state = store_.GetState();
   const bool is_first_step = !read_validator_.IsStarted();
@@ -497,6 +522,10 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
     AdaptUpdate(connection, applied->update);
     applied->should_divert_clients =
         slow_coordinators_.ShouldDivertClients(connection.link->GetPeer().index);
+    for (const SequenceOperation& operation : request.batch.sequence_operations) {
+      if (sequence_blocks_.HasBlock(operation.counter_id))
+        applied->busy_sequence_ids.push_back(operation.counter_id);
+    }
   }
   if (applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
@@ -581,6 +610,8 @@ void ManagerPrimary::Tick() {
   if (!dropped.empty() && dropped.begin()->first <= removed_version) {
     AddCommand(ForgetDroppedStorage{removed_version}, {});
   }
+  if (AssignSequences command = sequence_blocks_.Tick(); !command.last_values.empty())
+    AddCommand(std::move(command), {});
   slot_server_.DropAbandonedSlots();
   primary_balancer_.HandleTime(now);
   xmin_ = state.ComputeXmin();

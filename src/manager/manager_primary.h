@@ -17,6 +17,7 @@
 #include "manager/primary_balancer.h"
 #include "manager/read_validator.h"
 #include "manager/resize_driver.h"
+#include "manager/sequence_blocks.h"
 #include "manager/slot_server.h"
 #include "manager/slow_coordinators.h"
 #include "replication/replicated_log.h"
@@ -70,14 +71,17 @@ class ManagerPrimary {
   Status HandleSessionRequest(Connection& connection, std::string_view message);
   Status Handle(Connection& connection, const OpenSession& request);
   Status Handle(Connection& connection, session_protocol::SubmitBatch& submit);
-  Status Handle(Connection& connection, session_protocol::ReadSnapshot request);
+  Status Handle(Connection& connection, const session_protocol::ReadSnapshot& request);
   Status Handle(Connection& connection, session_protocol::KeepSession request);
   Status Handle(Connection& connection, session_protocol::CheckHistory request);
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status Handle(Connection& connection, session_protocol::ReportStalls report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
-  // Does nothing before this primary serves coordinators.
-  void AnswerSnapshotReads(Connection& connection);
+  // Does nothing before this primary serves coordinators. `last_draws` are those of the last read.
+  void AnswerSnapshotReads(Connection& connection,
+                           std::span<const SequenceOperation> last_draws = {});
+  std::vector<std::optional<SequencePosition>> DrawValues(SessionId session_id,
+                                                          std::span<const SequenceOperation> draws);
   // For the heartbeat of an active group.
   void RecordGroupProgress(GroupId group, const group_protocol::Heartbeat& heartbeat);
   void ExpireBlockingCoordinators(std::span<const uint16_t> coordinator_indexes);
@@ -134,6 +138,8 @@ class ManagerPrimary {
   ResizeDriver resize_driver_;
   PrimaryBalancer primary_balancer_;
   ReadValidator read_validator_;
+  SequenceBlocks sequence_blocks_{
+      [this]() -> const CatalogState& { return store_.GetState().GetCatalog(); }};
   SlotServer slot_server_{
       environment_, store_, [this](Command command) { AddCommand(std::move(command), {}); },
       [this](Function<void()> callback) { CallAfterCommit(std::move(callback)); }};

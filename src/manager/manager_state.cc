@@ -234,6 +234,11 @@ void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {
   state_loss_reporter_ = command.reporter;
 }
 
+void ManagerState::Apply(const AssignSequences& command, Step& /*step*/) {
+  for (const auto& [counter_id, value] : command.last_values)
+    catalog_.SetLastSequenceValue(counter_id, value);
+}
+
 void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
   catalog_.ForgetDroppedStorage(command.version);
 }

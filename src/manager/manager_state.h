@@ -154,6 +154,7 @@ class ManagerState {
   void Apply(const RecordOverdueTime& command, Step& step);
   void Apply(const RegisterPrimary& command, Step& step);
   void Apply(const ForgetDroppedStorage& command, Step& step);
+  void Apply(const AssignSequences& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);
   void Apply(const RecordStateLoss& command, Step& step);
   void Apply(const RecordHistoryId& command, Step& step);

@@ -96,6 +96,7 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
   step.previous_version = state.GetVersion();
   std::vector<ObjectId> counter_ids;
   for (const manager::Command& command : commands) {
+    std::ranges::copy(manager::ListMovedSequences(command), std::back_inserter(counter_ids));
     if (const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&command)) {
       time_ = step.time = bounds->time_us;
     } else if (const auto* batch = std::get_if<manager::Batch>(&command)) {
@@ -104,7 +105,6 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
           undecided_commits.try_emplace(commit.transaction_id, commit);
       }
       for (const auto& operation : batch->sequence_operations) {
-        counter_ids.push_back(operation.counter_id);
         if (!operation.new_position) continue;
         if (const auto position = state.GetCatalog().FindSequencePosition(operation.counter_id))
           step.replaced_sequences[operation.counter_id] = {position->last_value,

@@ -98,6 +98,10 @@ struct SequenceOperation {
     return catalog.GetDefinitionVersion(sequence_id) == sequence_version;
   }
   bool IsSetval() const { return reservation_retry_count > 0; }
+  // Whether it does nothing but draw values.
+  bool IsPlainDraw() const {
+    return draw_count > 0 && !new_position && !IsSetval() && ended_reservation_id == 0;
+  }
   // Whether the operation has no effect because of another one's reservation.
   bool IsBlockedAt(const SequencePosition& position) const;
   // Whether it only makes the reservation that follows position.reservation_id.

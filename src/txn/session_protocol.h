@@ -181,8 +181,13 @@ struct ReportRedirectedNodes {
 
 // Answered at once from the applied state, without the log.
 struct ReadSnapshot {
+  static constexpr size_t kMaxDrawCount = 4096;
+
   SnapshotVersion known_version = 0;
+  std::vector<SequenceOperation> sequence_draws;
+
   SNAPSHARD_FIELDS(known_version)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(sequence_draws))
 };
 
 // The proxy is alive, and closes this link in order to try another member. Not answered.
@@ -283,17 +288,23 @@ struct BatchApplied {
   TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
   std::vector<ExportedSnapshot> exported_snapshots;      // Those of `export_queries` that exist.
   bool should_divert_clients = false;  // The coordinator is slow, and enough others are not.
+  // The counter IDs of the batch's sequences whose values a ReadSnapshot can now draw.
+  std::vector<ObjectId> busy_sequence_ids;
 
   SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id, exported_snapshots)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(should_divert_clients))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(should_divert_clients), AddedIn<6>(busy_sequence_ids))
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.
 struct SnapshotRead {
   MemberEpoch epoch;
   StateUpdate update;
+  // For each of the sequence_draws, or empty. One without a position has had no effect. The others
+  // count only with that confirmation.
+  std::vector<std::optional<SequencePosition>> previous_sequence_positions;
 
   SNAPSHARD_FIELDS(epoch, update)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(previous_sequence_positions))
 };
 
 // Unsolicited: a group has a new primary or a lock has changed, which the next batch will report.

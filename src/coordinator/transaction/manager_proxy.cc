@@ -30,9 +30,12 @@ constexpr Duration kSharedDeltaTimeout = 1s;
 constexpr size_t kItemSize = 32;
 constexpr size_t kBatchSizeThreshold = kItemSize * session_protocol::kMaxBatchBeginCount;
 constexpr size_t kMaxCommitSize = session_protocol::kMaxRequestSize / 2;
+constexpr size_t kMaxBusySequenceCount = 4096;
 
 Counter provisional_begin_counter("coordinator_provisional_begins_total",
                                   "Transactions that began without waiting for a snapshot.");
+Counter unlogged_draw_counter("coordinator_unlogged_sequence_draws_total",
+                              "Draws from sequences that did not wait for the manager's log.");
 Histogram begin_histogram("coordinator_begin_seconds", "Time to get an ID and a snapshot.");
 
 constexpr std::string_view kSessionExpiryCause = "the expiry of the coordinator's manager session";
@@ -327,6 +330,16 @@ Task<Result<uint64_t>> ManagerProxy::AdvanceCounter(ObjectId counter_id, uint64_
 }
 
 Task<Result<SequencePosition>> ManagerProxy::UpdateSequence(SequenceOperation operation) {
+  if (operation.IsPlainDraw() && busy_sequence_ids_.contains(operation.counter_id)) {
+    has_snapshot_request_ = true;
+    std::optional<SequencePosition> position;
+    if (reader_.IsAvailable()) position = co_await reader_.DrawValues(operation);
+    if (position && operation.IsValidIn(*snapshots_.GetCatalog())) {
+      unlogged_draw_counter.Increment();
+      co_return *position;
+    }
+    busy_sequence_ids_.erase(operation.counter_id);
+  }
   BatchAwaiter batch(loop_, AddItem(kItemSize + sizeof(operation)));
   auto& operations = batch->request.batch.sequence_operations;
   const size_t index = operations.size();
@@ -503,7 +516,8 @@ bool ManagerProxy::HandleReply(std::string_view message) {
                  [&](BatchApplied& applied) { HandleBatchApplied(applied); },
                  [&](session_protocol::SnapshotRead& read) {
                    ApplyUpdate(read.update);
-                   reader_.HandlePrimaryEpoch(read.epoch);
+                   reader_.HandlePrimaryEpoch(read.epoch,
+                                              std::move(read.previous_sequence_positions));
                  },
                  [&](session_protocol::StateChanged) { RequestBatch(); },
                  [&](session_protocol::PauseBegins pause) {
@@ -566,6 +580,8 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.exported_snapshots = std::move(reply.exported_snapshots);
   skipped_end_id_ = reply.skipped_end_id;
   should_divert_clients_ = reply.should_divert_clients;
+  if (busy_sequence_ids_.size() >= kMaxBusySequenceCount) busy_sequence_ids_.clear();
+  busy_sequence_ids_.insert(reply.busy_sequence_ids.begin(), reply.busy_sequence_ids.end());
   outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
   if (outcome_watches_.HasUndecided()) RequestBatch();
   batch.answered.NotifyAll();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/task.h"
@@ -159,7 +160,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   TransactionId skipped_end_id_ = kInvalidTransactionId;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
-  bool has_snapshot_request_ = false;  // Of TakeSnapshot(), since the last tick.
+  bool has_snapshot_request_ = false;     // For the reader, since the last tick.
+  std::set<ObjectId> busy_sequence_ids_;  // As in BatchApplied, until a draw has failed.
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
   StallMonitor stall_monitor_{loop_};

@@ -33,6 +33,8 @@ struct SnapshotReader::Round {
   TimePoint start_time;
   Condition ended;
   std::shared_ptr<const SharedSnapshot> snapshot;
+  std::vector<SequenceOperation> sequence_draws;  // Until it starts.
+  std::vector<std::optional<SequencePosition>> sequence_positions;
 };
 
 SnapshotReader::SnapshotReader(NodeEnvironment& environment, PrimaryLink& primary_link,
@@ -56,6 +58,17 @@ Task<std::shared_ptr<const SharedSnapshot>> SnapshotReader::Read() {
   co_return round->snapshot;
 }
 
+Task<std::optional<SequencePosition>> SnapshotReader::DrawValues(SequenceOperation operation) {
+  const std::shared_ptr<Round> round = RequestRound();
+  const size_t index = round->sequence_draws.size();
+  if (index == session_protocol::ReadSnapshot::kMaxDrawCount) co_return std::nullopt;
+  round->sequence_draws.push_back(operation);
+  co_await round->ended.Wait();
+  if (round->snapshot == nullptr || index >= round->sequence_positions.size())
+    co_return std::nullopt;
+  co_return round->sequence_positions[index];
+}
+
 const std::shared_ptr<SnapshotReader::Round>& SnapshotReader::RequestRound() {
   if (next_round_ == nullptr) next_round_ = std::make_shared<Round>(environment_.loop);
   start_round_.Schedule();
@@ -76,8 +89,9 @@ void SnapshotReader::StartRound() {
   next_round_->number = ++last_round_number_;
   next_round_->start_time = now;
   outstanding_rounds_.push_back(std::exchange(next_round_, nullptr));
-  primary_link_.Send(session_protocol::Request(
-      session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));
+  primary_link_.Send(session_protocol::Request(session_protocol::ReadSnapshot{
+      .known_version = snapshots_.GetLatest().GetVersion(),
+      .sequence_draws = std::move(outstanding_rounds_.back()->sequence_draws)}));
   primary_index_ = primary_link_.GetPeer().index;
   QueryWitness();
 }
@@ -104,8 +118,13 @@ void SnapshotReader::SwitchWitness() {
   if (!outstanding_rounds_.empty()) QueryWitness();
 }
 
-void SnapshotReader::HandlePrimaryEpoch(const MemberEpoch& epoch) {
+void SnapshotReader::HandlePrimaryEpoch(
+    const MemberEpoch& epoch, std::vector<std::optional<SequencePosition>> sequence_positions) {
   primary_reply_ = {primary_reply_.round_number + 1, epoch};
+  const auto round =
+      std::ranges::find(outstanding_rounds_, primary_reply_.round_number, &Round::number);
+  if (round != outstanding_rounds_.end())
+    (*round)->sequence_positions = std::move(sequence_positions);
   CompleteRounds();
 }
 

@@ -3,6 +3,8 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "common/member_epoch.h"
 #include "common/task.h"
@@ -30,9 +32,13 @@ class SnapshotReader final {
   void Probe();
   // Returns null if the round fails or is slow. The caller then goes through the log.
   Task<std::shared_ptr<const SharedSnapshot>> Read();
+  // Draws values in such a round, and returns the position before them. Returns nothing if the
+  // round fails or the primary has no block for them. The caller then goes through the log.
+  Task<std::optional<SequencePosition>> DrawValues(SequenceOperation operation);
 
   // Called after the update that came with `epoch` has been applied.
-  void HandlePrimaryEpoch(const MemberEpoch& epoch);
+  void HandlePrimaryEpoch(const MemberEpoch& epoch,
+                          std::vector<std::optional<SequencePosition>> sequence_positions = {});
   // The connection of `primary_link` has changed.
   void Reset();
 
