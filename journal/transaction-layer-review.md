@@ -38,7 +38,7 @@ Model-run, by a tester that did not write [the change](transaction-layer.md) (65
 | What is retained | Chosen by `PlanRetry()` alone, but **not ended by one owner** | `HandleOutcome()` calls `PlanRetry()` a second time, without the global locks, because its participants cannot wait. `RetryRunner` adds `changed_rows` by a rule of its own. `ReleaseRows()` and `ReleaseGlobalLocks()` have 15 calls in five other files, although the README gives those decisions to `RetainedLocks` |
 | What is undone | One: `UndoLog` | `ResetState()` clears what ends with any transaction. A savepoint keeps its catalog and command ID beside its mark. `UndoStatementLocks()` undoes a failed statement's session locks |
 
-The fourth row is reported and not changed. Each of those calls could become an event of `RetainedLocks`, like `HandleLockWait()`.
+The review left the fourth row unchanged. Those calls have since become the events of `RetainedLocks::HandleEvent()`, and both functions are private.
 
 ## The four old undo paths
 

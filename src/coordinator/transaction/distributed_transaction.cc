@@ -12,11 +12,8 @@
 namespace snapshard::coordinator {
 namespace {
 
-using namespace std::chrono_literals;
+using RetentionEvent = RetainedLocks::Event;
 
-// A client's retry may not touch the contended rows again. So it waits no longer than this for
-// one, and keeps an unused reservation no longer.
-constexpr std::chrono::milliseconds kClientRetryTimeout = 1s;
 // Afterwards each query of the call takes its own snapshot, which no other commit can outdate.
 constexpr uint32_t kMaxOutdatedCallCount = 16;
 
@@ -38,9 +35,6 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, Tra
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
                                                const ConflictHistory& history)
     : DistributedTransaction(cluster, history.age) {
-  context_.lock_timeout = history.lock_timeout.count() > 0
-                              ? std::min(history.lock_timeout, kClientRetryTimeout)
-                              : kClientRetryTimeout;
   for (const ContendedRow& row : history.rows) retained_locks_.AddContendedRow(row);
 }
 
@@ -200,21 +194,18 @@ Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& sna
   return attempt_.Fail(AbortCause::kOutdatedCatalog, MakeConcurrentSchemaChangeError());
 }
 
-void DistributedTransaction::ReleaseRetainedLocks(bool includes_rows) {
-  // The rows of a client's retry have their own timeout.
-  if (includes_rows && attempt_.plan.history.retry_count > 0) retained_locks_.ReleaseRows();
-  retained_locks_.ReleaseGlobalLocks();
-}
-
 void DistributedTransaction::SetIdle(bool is_idle) {
-  if (is_idle) ReleaseRetainedLocks(/*includes_rows=*/true);
+  if (is_idle) retained_locks_.HandleEvent(RetentionEvent::kClientWait);
   locks_.SetIdle(is_idle);
 }
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   // A transaction is no longer one-shot once it reports an error or waits for its client.
-  // Within a computation, it is a routine's rollback, and the statement may need the rows again.
-  if (!IsOneShot()) ReleaseRetainedLocks(/*includes_rows=*/Computation::GetCurrent() == nullptr);
+  if (!IsOneShot()) {
+    retained_locks_.HandleEvent(Computation::GetCurrent() == nullptr
+                                    ? RetentionEvent::kSavepointRollback
+                                    : RetentionEvent::kRoutineRollback);
+  }
   RETURN_IF_ERROR(attempt_.GetStatus());
   locks_.RollBackToCommand(command_id);
   attempt_.scopes.ForgetWaits(command_id);
@@ -274,8 +265,7 @@ std::shared_ptr<const RetainedSnapshot> DistributedTransaction::StartProvisional
 std::unique_ptr<RestartableStatement> DistributedTransaction::StartRestartableStatement() {
   const CommandId command_id = StartCommand();
   auto roll_back = [this, command_id](uint32_t repetition_number) {
-    // A deadlock can pass through a row that an earlier attempt has reserved.
-    if (repetition_number == 0) retained_locks_.ReleaseRows();
+    if (repetition_number == 0) retained_locks_.HandleEvent(RetentionEvent::kStatementRelease);
     return RollBackOnGroups(command_id, repetition_number);
   };
   return std::make_unique<ReadCommittedStatement>(cluster_, attempt_, context_, locks_, command_id,
@@ -287,9 +277,8 @@ void DistributedTransaction::EndStatement() {
   attempt_.has_overlapping_requests &= attempt_.scopes.GetDepth() > 1;
 }
 
-// The holder of a global lock may need a reserved row, so a wait for one gives them up.
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
-  retained_locks_.ReleaseRows();
+  retained_locks_.HandleEvent(RetentionEvent::kTableCheck);
   while (const auto version = attempt_.scopes.FindUncheckedCatalogVersion()) {
     CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster_.proxy.TakeSnapshot());
     CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));
@@ -359,12 +348,9 @@ ConflictHistory DistributedTransaction::GetConflictHistory() const {
   return history;
 }
 
-Task<Status> DistributedTransaction::BeginClientRetry() {
+Task<Status> DistributedTransaction::BeginClientRetry(std::chrono::milliseconds lock_timeout) {
   client_retry_counter.Increment();
-  // After a failure the attempt runs without reservations.
-  std::ignore = co_await retained_locks_.ReserveContendedRows(/*is_revocable=*/true);
-  context_.lock_timeout = {};
-  retained_locks_.ReleaseRowsAfter(kClientRetryTimeout);
+  co_await retained_locks_.ReserveGuessedRows(lock_timeout);
   co_return co_await BeginNextAttempt(RetryPlan());
 }
 
@@ -378,7 +364,7 @@ void DistributedTransaction::StartAttempt(TransactionStart start) {
 Task<Status> DistributedTransaction::BeginNextAttempt(RetryPlan plan) {
   Result<TransactionStart> start = co_await cluster_.proxy.Begin();
   if (!start.IsOk()) {
-    retained_locks_.ReleaseRows();
+    retained_locks_.HandleEvent(RetentionEvent::kTransactionEnd);
     co_return start.GetStatus();
   }
   const Isolation isolation = attempt_.scopes.GetIsolation();

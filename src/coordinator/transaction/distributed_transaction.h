@@ -137,7 +137,7 @@ class DistributedTransaction final : public Transaction {
   void RecordContendedRow(const ContendedRow& row) override { attempt_.conflict = {row}; }
   ConflictHistory GetConflictHistory() const override;
   WaitTimes GetWaitTimes() const override { return context_.wait_times; }
-  Task<Status> BeginClientRetry();
+  Task<Status> BeginClientRetry(std::chrono::milliseconds lock_timeout);
 
  private:
   DistributedTransaction(const ClusterAccess& cluster, TransactionId age);
@@ -158,7 +158,6 @@ class DistributedTransaction final : public Transaction {
   Task<Status> WaitForPredecessors();
   bool NeedsConfirmationToCommit() const;
   Task<Status> WaitAndCommit();
-  void ReleaseRetainedLocks(bool includes_rows);
   void StartAttempt(TransactionStart start);
   Task<Status> BeginNextAttempt(RetryPlan plan);
 

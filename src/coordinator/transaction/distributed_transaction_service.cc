@@ -75,7 +75,7 @@ Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::BeginC
     ConflictHistory history) {
   if (are_begins_paused_) co_await begins_resumed_.Wait();
   auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);
-  CO_RETURN_IF_ERROR(co_await transaction->BeginClientRetry());
+  CO_RETURN_IF_ERROR(co_await transaction->BeginClientRetry(history.lock_timeout));
   co_return std::move(transaction);
 }
 

@@ -88,7 +88,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   }
   // A one-shot attempt waits for the row instead of failing, so it needs no proof of a cycle.
   if (CanYieldReservation(probe) && attempt_.scopes.IsOneShot())
-    return retained_locks_.ReleaseRows();
+    return retained_locks_.HandleEvent(RetainedLocks::Event::kDeadlockProbe);
   // A statement that waits for its restart has only the locks of earlier statements.
   const bool awaits_restart = is_in_statement_ && context_.reserving_client != nullptr;
   const bool has_reordered_locks = !awaits_restart && (attempt_.has_overlapping_requests ||
@@ -96,7 +96,8 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   if (!probe.has_found_cycle) RecordMember(probe, has_reordered_locks);
   if (probe.victim == data_protocol::Probe::Wait{.age = age_}) {
     if (!has_reordered_locks) return;  // It has released them since the first lap.
-    if (CanYieldReservation(probe)) return retained_locks_.ReleaseRows();
+    if (CanYieldReservation(probe))
+      return retained_locks_.HandleEvent(RetainedLocks::Event::kDeadlockProbe);
     if (probe.initiator.age == age_) ++initiator_substitution_count_;
   }
   SendToAwaitedGroups(probe);

@@ -8,6 +8,9 @@ namespace snapshard::coordinator {
 namespace {
 
 constexpr Duration kManagerCheckInterval = std::chrono::milliseconds(500);
+// A client's retry may not touch the contended rows again. So it waits no longer than this for
+// one, and keeps an unused reservation no longer.
+constexpr std::chrono::milliseconds kGuessedRowTimeout{1000};
 
 LockName GetName(const GlobalLockRequest& request) { return {request.keys[0], request.mode}; }
 
@@ -37,7 +40,7 @@ void RetainedLocks::ReleaseIfManagerIsUnreachable() {
   ReleaseRows();
 }
 
-Task<Status> RetainedLocks::ReserveContendedRows(bool is_revocable) {
+Task<Status> RetainedLocks::ReserveRows(bool is_revocable) {
   std::erase_if(contended_rows_, [&](const ContendedRow& row) {
     return row.group >= cluster_.snapshots.GetBucketMap().group_count;
   });
@@ -70,6 +73,15 @@ Task<Status> RetainedLocks::ReserveContendedRows(bool is_revocable) {
   co_return Status();
 }
 
+Task<> RetainedLocks::ReserveGuessedRows(std::chrono::milliseconds lock_timeout) {
+  const ScopedValue timeout(context_.lock_timeout, lock_timeout.count() > 0
+                                                       ? std::min(lock_timeout, kGuessedRowTimeout)
+                                                       : kGuessedRowTimeout);
+  // After a failure the attempt runs without reservations.
+  std::ignore = co_await ReserveRows(/*is_revocable=*/true);
+  StartGuessedRowTimeout();
+}
+
 Task<Status> RetainedLocks::WaitForRow(const AwaitedLock& lock, std::chrono::milliseconds timeout) {
   if (context_.lock_timeout.count() > 0) timeout = std::min(timeout, context_.lock_timeout);
   const ScopedValue lock_timeout(context_.lock_timeout, timeout);
@@ -86,13 +98,13 @@ void RetainedLocks::ReleaseRows() {
     client->Send(data_protocol::ReleaseRows{age_});
   }
   clients_.clear();
-  row_timer_.reset();
+  guessed_row_timer_.reset();
   manager_check_timer_.reset();
 }
 
-void RetainedLocks::ReleaseRowsAfter(Duration delay) {
-  row_timer_ = cluster_.loop.CreateTimer([this] { ReleaseRows(); });
-  row_timer_->Start(delay);
+void RetainedLocks::StartGuessedRowTimeout() {
+  guessed_row_timer_ = cluster_.loop.CreateTimer([this] { ReleaseRows(); });
+  guessed_row_timer_->Start(kGuessedRowTimeout);
 }
 
 Task<Status> RetainedLocks::ReserveRow(GroupClient& client, data_protocol::ReserveRow message) {
@@ -110,10 +122,12 @@ Task<Status> RetainedLocks::ReserveRow(GroupClient& client, data_protocol::Reser
   co_return status;
 }
 
-std::vector<HeldLock> RetainedLocks::RetainGlobalLocks(
+std::vector<HeldLock> RetainedLocks::ApplyPlan(
     const RetryPlan& plan, std::span<const HeldLock> locks,
     std::vector<std::unique_ptr<Request>> session_locks) {
   using enum GlobalLockRetention;
+  if (!plan.InheritsRows()) ReleaseRows();
+  guessed_row_timer_.reset();  // The next attempt is certain.
   std::vector<HeldLock> missing_locks;
   if (plan.global_locks == kNone) return missing_locks;
   // The locks that the failed attempt has not requested yet keep their timeout.
@@ -130,8 +144,7 @@ std::vector<HeldLock> RetainedLocks::RetainGlobalLocks(
     }
   }
   for (std::unique_ptr<Request>& request : session_locks) AddGlobalLock(std::move(request));
-  if (plan.global_lock_timeout && missing_locks.empty())
-    ReleaseGlobalLocksAfter(*plan.global_lock_timeout);
+  if (missing_locks.empty()) StartGlobalLockTimeout(plan);
   return missing_locks;
 }
 
@@ -150,9 +163,10 @@ void RetainedLocks::ReleaseGlobalLocks() {
   global_lock_timer_.reset();
 }
 
-void RetainedLocks::ReleaseGlobalLocksAfter(Duration delay) {
+void RetainedLocks::StartGlobalLockTimeout(const RetryPlan& plan) {
+  if (!plan.global_lock_timeout) return;
   global_lock_timer_ = cluster_.loop.CreateTimer([this] { ReleaseGlobalLocks(); });
-  global_lock_timer_->Start(delay);
+  global_lock_timer_->Start(*plan.global_lock_timeout);
 }
 
 void RetainedLocks::RetainCatalogLock(std::unique_ptr<Request> request, Duration timeout) {
@@ -163,6 +177,26 @@ void RetainedLocks::RetainCatalogLock(std::unique_ptr<Request> request, Duration
 
 bool RetainedLocks::MayOutlastRequest(const GlobalLockRequest& request) const {
   return IsTableLock(request) && global_lock_timer_ != nullptr;
+}
+
+void RetainedLocks::HandleEvent(Event event) {
+  switch (event) {
+    case Event::kClientWait:
+    case Event::kSavepointRollback:
+      // A client's retry is interactive, and its rows have their own timeout.
+      if (guessed_row_timer_ == nullptr) ReleaseRows();
+      return ReleaseGlobalLocks();
+    case Event::kRoutineRollback:  // The statement may need the rows again.
+    case Event::kTableLockWait:
+    case Event::kRowWaiterWait:
+    case Event::kReacquisition:
+      return ReleaseGlobalLocks();
+    case Event::kStatementRelease:  // Its deadlock can pass through a reserved row.
+    case Event::kDeadlockProbe:
+    case Event::kTableCheck:  // The holder of a global lock may need a reserved row.
+    case Event::kTransactionEnd:
+      return ReleaseRows();
+  }
 }
 
 void RetainedLocks::HandleLockRequest(const GlobalLockRequest& request) {

@@ -34,11 +34,24 @@ struct HeldLock {
 
 // The rows, table locks and advisory locks that a transaction holds for an attempt which has not
 // requested them yet. A snapshot that is taken meanwhile sees all their earlier holders, so that
-// attempt cannot fail on them again. PlanRetry() chooses them. Destroying this object releases
-// them.
+// attempt cannot fail on them again. PlanRetry() chooses them, and only this object ends their
+// retention, by the events that others report.
 class RetainedLocks {
  public:
   using Request = GlobalLockClient::Request;
+
+  enum class Event : uint8_t {
+    kClientWait,         // The session waits for its client.
+    kSavepointRollback,  // Of an interactive transaction.
+    kRoutineRollback,
+    kStatementRelease,  // A READ COMMITTED statement gives up its locks.
+    kDeadlockProbe,     // A cycle may pass through a row that the attempt has not requested.
+    kTableCheck,        // A plan cannot use its tables at once,
+    kTableLockWait,     // and waits for a table lock of another transaction.
+    kRowWaiterWait,     // The retry lets the waiters for its rows finish first.
+    kReacquisition,     // The retry starts, or fails, to acquire its global locks in their order.
+    kTransactionEnd,    // It aborts, sends its commit, or has no next attempt.
+  };
 
   // Older conflicts are forgotten.
   static constexpr size_t kMaxRowCount = 1024;
@@ -54,36 +67,43 @@ class RetainedLocks {
   void AddContendedRow(ContendedRow row);
   // Queues on each until it is reserved. After a failover there is no queue to join, so it returns
   // OK without reservations. Fails with 55P03 after the context's lock timeout. Requires: the
-  // transaction holds no row. `is_revocable` is as in data_protocol::ReserveRow.
-  Task<Status> ReserveContendedRows(bool is_revocable);
+  // transaction holds no row.
+  Task<Status> ReserveContendedRows() { return ReserveRows(/*is_revocable=*/false); }
+  // The same for a client's retry, which is only guessed. Its waits and its reservations are
+  // bounded, also by `lock_timeout` unless that is 0.
+  Task<> ReserveGuessedRows(std::chrono::milliseconds lock_timeout);
   // Waits until `lock` is available, or for at most `timeout`. Nothing is reserved afterwards.
   Task<Status> WaitForRow(const AwaitedLock& lock, std::chrono::milliseconds timeout);
   // Records that rows may be reserved on the group of `client`.
   void AddGroup(GroupClient& client);
-  void ReleaseRows();
-  void ReleaseRowsAfter(Duration delay);
 
   // Precedes the abort of the attempt that has `locks`, and has undone `session_locks`. Returns the
   // locks that the next attempt must acquire itself, in their order and without requests.
-  std::vector<HeldLock> RetainGlobalLocks(const RetryPlan& plan, std::span<const HeldLock> locks,
-                                          std::vector<std::unique_ptr<Request>> session_locks);
+  std::vector<HeldLock> ApplyPlan(const RetryPlan& plan, std::span<const HeldLock> locks,
+                                  std::vector<std::unique_ptr<Request>> session_locks);
   void AddGlobalLock(std::unique_ptr<Request> request);
   bool HasGlobalLocks() const { return !global_locks_.empty(); }
   // Whether the manager has received all of them.
   bool AreGlobalLocksAnswered() const;
-  void ReleaseGlobalLocks();
-  void ReleaseGlobalLocksAfter(Duration delay);
+  // Follows the last AddGlobalLock() for `plan`.
+  void StartGlobalLockTimeout(const RetryPlan& plan);
   // Holds the table lock that keeps other one-shot transactions from committing DDL.
   void RetainCatalogLock(std::unique_ptr<Request> request, Duration timeout);
 
   // The events that end a retention early. No detector sees a cycle through retained locks of
   // different kinds, or one that only their changed order causes.
+  void HandleEvent(Event event);
   void HandleLockRequest(const GlobalLockRequest& request);
   void HandleLockWait(const GlobalLockRequest& request);  // It is queued, or takes long.
   void HandleLockGrant(const GlobalLockRequest& request);
   void HandleAttemptEnd();
 
  private:
+  // `is_revocable` is as in data_protocol::ReserveRow.
+  Task<Status> ReserveRows(bool is_revocable);
+  void ReleaseRows();
+  void ReleaseGlobalLocks();
+  void StartGuessedRowTimeout();
   Task<Status> ReserveRow(GroupClient& client, data_protocol::ReserveRow message);
   // The expiry of a manager session frees its locks, but not its reserved rows.
   void ReleaseIfManagerIsUnreachable();
@@ -94,8 +114,8 @@ class RetainedLocks {
   WaitContext& context_;
   const TransactionId age_;
   std::vector<ContendedRow> contended_rows_;
-  std::vector<GroupClient*> clients_;  // The groups on which rows may be reserved.
-  std::unique_ptr<Timer> row_timer_;
+  std::vector<GroupClient*> clients_;           // The groups on which rows may be reserved.
+  std::unique_ptr<Timer> guessed_row_timer_;    // Null unless a client's retry has reserved them.
   std::unique_ptr<Timer> manager_check_timer_;  // Null while `clients_` is empty.
   ControlCall* pending_call_ = nullptr;
   std::map<LockName, std::unique_ptr<Request>> global_locks_;

@@ -50,9 +50,8 @@ Task<Result<RetryPlan>> RetryRunner::EndAttempt() {
   }
   failed_wait_ = std::move(attempt_.failed_wait);
 
-  if (!plan.InheritsRows()) retained_locks_.ReleaseRows();
   missing_locks_ =
-      retained_locks_.RetainGlobalLocks(plan, locks_.GetHeldLocks(), locks_.TakeSessionLocks());
+      retained_locks_.ApplyPlan(plan, locks_.GetHeldLocks(), locks_.TakeSessionLocks());
   // The abort would otherwise grant those locks to their waiters.
   if (!retained_locks_.AreGlobalLocksAnswered()) {
     const Request barrier(cluster_.locks, {});
@@ -87,7 +86,7 @@ Task<Result<bool>> RetryRunner::PrepareAttempt() {
 }
 
 Task<Status> RetryRunner::ReserveContendedRows() {
-  const Status status = co_await retained_locks_.ReserveContendedRows(/*is_revocable=*/false);
+  const Status status = co_await retained_locks_.ReserveContendedRows();
   // Only the statement that waits for the row reports a timeout, since it may have a handler.
   const bool is_timed_out = status.HasCode(sql_state::kLockNotAvailable);
   context_.timed_out_request_hash = is_timed_out ? conflicting_request_hash_ : std::nullopt;
@@ -95,7 +94,7 @@ Task<Status> RetryRunner::ReserveContendedRows() {
 }
 
 Task<Status> RetryRunner::AcquireGlobalLocks(std::vector<HeldLock> locks) {
-  retained_locks_.ReleaseGlobalLocks();
+  retained_locks_.HandleEvent(RetainedLocks::Event::kReacquisition);
   for (HeldLock& lock : locks) {
     lock.parameters.protects_all_reads = false;  // Its release must not outdate any snapshot.
     const ScopedValue lock_timeout(context_.lock_timeout, lock.lock_timeout);
@@ -111,15 +110,14 @@ Task<Status> RetryRunner::AcquireGlobalLocks(std::vector<HeldLock> locks) {
     }
     // The attempt's own request reports a timeout, a refusal or a deadlock.
     if (!request.IsOk() || (*request)->GetStatus().state != LockState::kGranted) {
-      retained_locks_.ReleaseGlobalLocks();
+      retained_locks_.HandleEvent(RetainedLocks::Event::kReacquisition);
       co_return Status();
     }
     retained_locks_.AddGlobalLock(*std::move(request));
   }
-  if (const auto& timeout = attempt_.plan.global_lock_timeout) {
-    locks_.RestartClock();  // The wait for these locks must not extend the next timeout.
-    retained_locks_.ReleaseGlobalLocksAfter(*timeout);
-  }
+  // The wait for these locks must not extend the next timeout.
+  if (attempt_.plan.global_lock_timeout) locks_.RestartClock();
+  retained_locks_.StartGlobalLockTimeout(attempt_.plan);
   co_return Status();
 }
 
@@ -143,7 +141,7 @@ Task<Status> RetryRunner::WaitForTableLocks(const FailedLockWait& wait) {
 Task<> RetryRunner::WaitForRowWaiters(std::vector<TransactionId> waiter_ids) {
   // They may need a session-level or retained lock, and the manager does not see this wait.
   if (locks_.HasSessionLocks()) co_return;
-  retained_locks_.ReleaseGlobalLocks();
+  retained_locks_.HandleEvent(RetainedLocks::Event::kRowWaiterWait);
   TimePoint progress_time = cluster_.loop.GetTime();
   const auto is_done = [&] {
     if (std::erase_if(waiter_ids, [&](TransactionId id) { return HasFinished(id); }) > 0)

@@ -121,7 +121,7 @@ bool TransactionLocks::CanAccessTables(const TableAccessSet& accesses) {
 Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   const auto is_blocked = [&] { return implicit_locks_.IsBlocked(GetHolder(), accesses); };
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
-  if (is_blocked()) retained_locks_.ReleaseGlobalLocks();
+  if (is_blocked()) retained_locks_.HandleEvent(RetainedLocks::Event::kTableLockWait);
   if (is_blocked() && (HasExplicitLocks() || session_lock_client_id_)) {
     // Others may wait for this transaction at the manager, which must therefore know of this wait.
     CO_RETURN_IF_ERROR(co_await WaitForTablesInQueue(

@@ -99,7 +99,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   if (attempt_.participants.empty() && catalog_change == nullptr && !attempt_.is_id_exposed &&
       !locks_.HasExplicitLocks() && !locks_.HasUnconfirmedRollback() && !attempt_.HasFailed()) {
     state_ = State::kFinished;
-    retained_locks_.ReleaseRows();
+    retained_locks_.HandleEvent(RetainedLocks::Event::kTransactionEnd);
     locks_.ReleaseAll();
     cluster_.proxy.CommitReadOnly(attempt_.id);
     commit_counter.Increment();
@@ -134,7 +134,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
 session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* catalog_change) {
   state_ = State::kDeciding;
   attempt_.RequestPolling(cluster_.loop);
-  retained_locks_.ReleaseRows();
+  retained_locks_.HandleEvent(RetainedLocks::Event::kTransactionEnd);
   const TableAccessSet& accesses = locks_.GetTableAccesses();
   session_protocol::Commit request =
       BuildCommitRequest(attempt_.id, attempt_.scopes.GetShared(), accesses, catalog_change);
@@ -229,7 +229,7 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
 }
 
 void TwoPhaseCommit::Abort() {
-  retained_locks_.ReleaseRows();
+  retained_locks_.HandleEvent(RetainedLocks::Event::kTransactionEnd);
   AbortAttempt(/*reserves_rows=*/false);
 }
 
