@@ -346,7 +346,10 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   request.may_wait = message.may_wait;
   request.handle_result = [this, &request, request_id = message.request_id] {
     protocol::Response response{.request_id = request_id};
-    if (request.result != LockResult::kGranted && request.may_wait) {
+    if (request.result == LockResult::kGranted) {
+      response.snapshot_use.required_version =
+          context_.transactions.GetWriters().GetLastCommitVersion();
+    } else if (request.may_wait) {
       response.status = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
     }
     SendReply(std::move(response));

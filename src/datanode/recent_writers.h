@@ -48,6 +48,8 @@ class RecentWriters {
   // and invisible to the snapshot of `version`.
   std::vector<TransactionId> ListStoredIds(SnapshotVersion version, TransactionId begin,
                                            TransactionId end) const;
+  // The highest version of RecordCommit(), and at least 1.
+  SnapshotVersion GetLastCommitVersion() const { return last_commit_version_; }
   // Returns a flag that is set before a further such writer's row reaches the store.
   std::shared_ptr<const std::atomic<bool>> WatchStoredIds();
 
@@ -116,6 +118,7 @@ class RecentWriters {
   Retention retention_;
   SnapshotVersion start_version_ = kNever;
   SnapshotVersion manager_version_ = 0;
+  SnapshotVersion last_commit_version_ = 1;
 };
 
 }  // namespace snapshard::datanode

@@ -288,7 +288,8 @@ struct Decide {
 };
 
 // Queues on a contended row, and is answered once the row is locked against all writers but those
-// of `age`. It fails with 40P01 in a deadlock.
+// of `age`. It fails with 40P01 in a deadlock. If the row is reserved, the response's
+// SnapshotUse::required_version is above 0, and covers all its earlier holders.
 struct ReserveRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;

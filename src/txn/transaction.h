@@ -338,6 +338,9 @@ class Transaction : public StatementTransaction {
   virtual Task<Status> Retry() = 0;
   // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
   virtual ConflictHistory GetConflictHistory() const = 0;
+  // After BeginClientRetryProvisionally() and ConfirmSnapshot(): whether the contended row had a
+  // holder. The caller then aborts, and calls BeginClientRetry().
+  virtual bool LacksReservation() const { return false; }
   virtual WaitTimes GetWaitTimes() const = 0;
 };
 
@@ -359,6 +362,12 @@ class TransactionService {
   // As Begin(), but with the age of a failed transaction of this loop, and after a bounded wait in
   // the queues of its contended rows. Requires: that transaction has ended, and is retried once.
   virtual Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) = 0;
+  // As BeginProvisionally() for such a retry. It reserves its row only if that is free, and the
+  // confirmed snapshot then sees the row's earlier holders.
+  virtual std::unique_ptr<Transaction> BeginClientRetryProvisionally(
+      const ConflictHistory& /*history*/) {
+    return nullptr;
+  }
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual GroupId GetCachedGroupCount() const = 0;

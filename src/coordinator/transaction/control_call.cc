@@ -20,6 +20,7 @@ void ControlCall::HandleResponse(data_protocol::Response& response) {
   Finish();
   result_bytes_ = std::move(response.chunk.bytes);
   timestamp_ = response.timestamp;
+  required_version_ = response.snapshot_use.required_version;
   predecessor_ids_ = std::move(response.predecessor_ids);
   write_position_ = GetClient().GetWritePosition(response);
   Complete(response.status);

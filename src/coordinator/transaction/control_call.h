@@ -31,6 +31,7 @@ class ControlCall final : private GroupCall {
   void Complete(const Status& status);
   const std::string& GetResultBytes() const { return result_bytes_; }
   data_protocol::OrderTimestamp GetTimestamp() const { return timestamp_; }
+  SnapshotVersion GetRequiredVersion() const { return required_version_; }
   // Requires: the call is a Prepare of `attempt`, and has completed.
   void RecordVote(Attempt& attempt);
 
@@ -44,6 +45,7 @@ class ControlCall final : private GroupCall {
   std::optional<Status> status_;
   std::string result_bytes_;
   data_protocol::OrderTimestamp timestamp_ = 0;
+  SnapshotVersion required_version_ = 0;
   std::vector<TransactionId> predecessor_ids_;
   session_protocol::WritePosition write_position_;
 };

@@ -19,6 +19,9 @@ constexpr uint32_t kMaxOutdatedCallCount = 16;
 
 Counter client_retry_counter("coordinator_client_retries_total",
                              "Transactions that a client repeated after a conflict.");
+Counter provisional_retry_counter(
+    "coordinator_provisional_client_retries_total",
+    "Such transactions whose first statement started beside their reservation.");
 
 }  // namespace
 
@@ -148,6 +151,7 @@ Task<Status> DistributedTransaction::WaitForOutstandingLocks() {
 Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog) {
   std::shared_ptr<const SharedSnapshot> snapshot;
   ScopeStack::RenewalEpoch epoch{};
+  SnapshotVersion holder_version = 0;
   // The new snapshot must follow all locks of a one-shot transaction, and a statement that was
   // started early can request more of them meanwhile.
   do {
@@ -163,7 +167,10 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoa
       co_return attempt_.Fail(AbortCause::kOther, result.GetStatus());
     CO_ASSIGN_OR_RETURN(snapshot, std::move(result));
     if (load_catalog) CO_RETURN_IF_ERROR(co_await load_catalog(snapshot->catalog));
-  } while (epoch != attempt_.scopes.GetRenewalEpoch());
+    holder_version =
+        retained_locks_.LacksGuessedRow() ? co_await retained_locks_.WaitForTrialReservation() : 0;
+  } while (epoch != attempt_.scopes.GetRenewalEpoch() ||
+           snapshot->snapshot.GetVersion() < holder_version);
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
   CO_RETURN_IF_ERROR(CheckAlive());
@@ -352,6 +359,12 @@ Task<Status> DistributedTransaction::BeginClientRetry(std::chrono::milliseconds 
   client_retry_counter.Increment();
   co_await retained_locks_.ReserveGuessedRows(lock_timeout);
   co_return co_await BeginNextAttempt(RetryPlan());
+}
+
+void DistributedTransaction::BeginClientRetryProvisionally(TransactionStart start) {
+  provisional_retry_counter.Increment();
+  retained_locks_.StartTrialReservation();
+  StartAttempt(std::move(start));
 }
 
 void DistributedTransaction::StartAttempt(TransactionStart start) {

@@ -21,7 +21,7 @@ namespace snapshard::coordinator {
 class DistributedTransaction final : public Transaction {
  public:
   DistributedTransaction(const ClusterAccess& cluster, TransactionStart start);
-  // Has no attempt until BeginClientRetry() has succeeded.
+  // Has no attempt until BeginClientRetry() has succeeded, or its provisional form.
   DistributedTransaction(const ClusterAccess& cluster, const ConflictHistory& history);
   ~DistributedTransaction() override { Abort(); }
 
@@ -138,6 +138,9 @@ class DistributedTransaction final : public Transaction {
   ConflictHistory GetConflictHistory() const override;
   WaitTimes GetWaitTimes() const override { return context_.wait_times; }
   Task<Status> BeginClientRetry(std::chrono::milliseconds lock_timeout);
+  // Requires: the history has one row.
+  void BeginClientRetryProvisionally(TransactionStart start);
+  bool LacksReservation() const override { return retained_locks_.LacksGuessedRow(); }
 
  private:
   DistributedTransaction(const ClusterAccess& cluster, TransactionId age);

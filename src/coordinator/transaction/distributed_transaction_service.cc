@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "coordinator/transaction/control_call.h"
 
 namespace snapshard {
@@ -77,6 +78,19 @@ Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::BeginC
   auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);
   CO_RETURN_IF_ERROR(co_await transaction->BeginClientRetry(history.lock_timeout));
   co_return std::move(transaction);
+}
+
+std::unique_ptr<Transaction> DistributedTransactionService::BeginClientRetryProvisionally(
+    const ConflictHistory& history) {
+  // An earlier primary does not say whether it has reserved the row.
+  if (are_begins_paused_ || GetActiveClusterVersion() < 6 || history.rows.size() != 1 ||
+      history.rows[0].group >= GetCachedGroupCount())
+    return nullptr;
+  std::optional<coordinator::TransactionStart> start = proxy_.BeginProvisionally();
+  if (!start) return nullptr;
+  auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);
+  transaction->BeginClientRetryProvisionally(*std::move(start));
+  return transaction;
 }
 
 Task<Result<TransactionOutcome>> DistributedTransactionService::GetOutcome(

@@ -34,6 +34,8 @@ class DistributedTransactionService final : public TransactionService,
 
   Task<Result<std::unique_ptr<Transaction>>> Begin() override;
   std::unique_ptr<Transaction> BeginProvisionally() override;
+  std::unique_ptr<Transaction> BeginClientRetryProvisionally(
+      const ConflictHistory& history) override;
   Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) override;
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override {
     return snapshots_.GetCatalog();

@@ -14,6 +14,15 @@ constexpr std::chrono::milliseconds kGuessedRowTimeout{1000};
 
 LockName GetName(const GlobalLockRequest& request) { return {request.keys[0], request.mode}; }
 
+data_protocol::ReserveRow BuildReservation(TransactionId age, const ContendedRow& row,
+                                           bool is_revocable) {
+  return {.age = age,
+          .key = row.key,
+          .is_revocable = is_revocable,
+          .may_wait = row.may_wait,
+          .mode = row.excludes_key_share ? LockMode::kUpdate : LockMode::kNoKeyUpdate};
+}
+
 }  // namespace
 
 void RetainedLocks::AddContendedRow(ContendedRow row) {
@@ -48,13 +57,8 @@ Task<Status> RetainedLocks::ReserveRows(bool is_revocable) {
     GroupClient& client = *cluster_.groups.at(contended_rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     AddGroup(client);
-    const LockMode mode =
-        contended_rows_[index].excludes_key_share ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
-    const Status status = co_await ReserveRow(client, {.age = age_,
-                                                       .key = contended_rows_[index].key,
-                                                       .is_revocable = is_revocable,
-                                                       .may_wait = contended_rows_[index].may_wait,
-                                                       .mode = mode});
+    const Status status =
+        co_await ReserveRow(client, BuildReservation(age_, contended_rows_[index], is_revocable));
     if (status.IsOk()) {
       ++index;
       continue;
@@ -82,6 +86,24 @@ Task<> RetainedLocks::ReserveGuessedRows(std::chrono::milliseconds lock_timeout)
   StartGuessedRowTimeout();
 }
 
+void RetainedLocks::StartTrialReservation() {
+  CHECK_EQ(contended_rows_.size(), 1U);
+  GroupClient& client = *cluster_.groups.at(contended_rows_[0].group);
+  AddGroup(client);
+  data_protocol::ReserveRow message =
+      BuildReservation(age_, contended_rows_[0], /*is_revocable=*/true);
+  message.may_wait = false;
+  trial_ = std::make_unique<ControlCall>(client, message, context_);
+  StartGuessedRowTimeout();
+}
+
+Task<SnapshotVersion> RetainedLocks::WaitForTrialReservation() {
+  if (trial_ == nullptr || !(co_await trial_->Wait()).IsOk()) co_return 0;
+  const SnapshotVersion version = trial_->GetRequiredVersion();
+  if (version > 0) trial_.reset();
+  co_return version;
+}
+
 Task<Status> RetainedLocks::WaitForRow(const AwaitedLock& lock, std::chrono::milliseconds timeout) {
   if (context_.lock_timeout.count() > 0) timeout = std::min(timeout, context_.lock_timeout);
   const ScopedValue lock_timeout(context_.lock_timeout, timeout);
@@ -94,6 +116,9 @@ Task<Status> RetainedLocks::WaitForRow(const AwaitedLock& lock, std::chrono::mil
 }
 
 void RetainedLocks::ReleaseRows() {
+  if (trial_ != nullptr) {
+    trial_->Complete(MakeError(sql_state::kQueryCanceled, "the reservation has been released"));
+  }
   for (GroupClient* client : clients_) {
     client->Send(data_protocol::ReleaseRows{age_});
   }

@@ -72,6 +72,13 @@ class RetainedLocks {
   // The same for a client's retry, which is only guessed. Its waits and its reservations are
   // bounded, also by `lock_timeout` unless that is 0.
   Task<> ReserveGuessedRows(std::chrono::milliseconds lock_timeout);
+  // Reserves the only contended row of such a retry if it is free, without a wait for the caller.
+  void StartTrialReservation();
+  // Returns the version from which snapshots see the earlier holders of that row, once, and
+  // otherwise 0.
+  Task<SnapshotVersion> WaitForTrialReservation();
+  // Whether that row was not free, or the answer is outstanding.
+  bool LacksGuessedRow() const { return trial_ != nullptr; }
   // Waits until `lock` is available, or for at most `timeout`. Nothing is reserved afterwards.
   Task<Status> WaitForRow(const AwaitedLock& lock, std::chrono::milliseconds timeout);
   // Records that rows may be reserved on the group of `client`.
@@ -118,6 +125,7 @@ class RetainedLocks {
   std::unique_ptr<Timer> guessed_row_timer_;    // Null unless a client's retry has reserved them.
   std::unique_ptr<Timer> manager_check_timer_;  // Null while `clients_` is empty.
   ControlCall* pending_call_ = nullptr;
+  std::unique_ptr<ControlCall> trial_;  // Of StartTrialReservation(), until it has succeeded.
   std::map<LockName, std::unique_ptr<Request>> global_locks_;
   std::unique_ptr<Timer> global_lock_timer_;  // Null unless they have a timeout.
   std::unique_ptr<Request> catalog_lock_;

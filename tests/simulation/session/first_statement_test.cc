@@ -175,7 +175,7 @@ TEST(FirstQueryTest, SeesTheCommitsThatFollowedAnEarlierStatement) {
   }
 }
 
-TEST(FirstClientRetryTest, ReservesItsRowAndDoesNotBeginProvisionally) {
+TEST(FirstClientRetryTest, ReservesItsRowAndBeginsProvisionallyOnce) {
   for (const bool is_locked_again : {false, true}) {
     SqlCluster cluster(/*seed=*/1);
     const auto holder = cluster.LogIn();
@@ -199,7 +199,7 @@ TEST(FirstClientRetryTest, ReservesItsRowAndDoesNotBeginProvisionally) {
     ASSERT_EQ(run_attempt(/*is_locked=*/true), "error 40001;Z;");
     const int begin_count = GetEventCount(/*is_interactive=*/false);
     EXPECT_EQ(run_attempt(is_locked_again), is_locked_again ? "2;SELECT 1;Z;" : "1;SELECT 1;Z;");
-    EXPECT_EQ(GetEventCount(/*is_interactive=*/false), begin_count);
+    EXPECT_EQ(GetEventCount(/*is_interactive=*/false), begin_count + 1);
   }
 }
 

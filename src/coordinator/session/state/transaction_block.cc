@@ -124,7 +124,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   snapshot_input_position_ = connection_.GetInputEndPosition();
   const bool is_one_shot = test_is_one_shot_();
   if (!TryAcquireAdmission()) CO_RETURN_IF_ERROR(co_await WaitForAdmission());
-  if (is_one_shot && allows_provisional && BeginProvisionally()) {
+  if (is_one_shot && allows_provisional && BeginProvisionally(/*allows_retry=*/false)) {
     MarkOneShot();
     co_return interrupter_.GetReason();
   }
@@ -151,27 +151,31 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   co_return interrupter_.GetReason();
 }
 
-bool TransactionBlock::TakeProvisionalSnapshot() {
-  return !HasSnapshot() && pending_error_.IsOk() && !test_is_one_shot_() && BeginProvisionally();
+bool TransactionBlock::TakeProvisionalSnapshot(bool allows_retry) {
+  return !HasSnapshot() && pending_error_.IsOk() && !test_is_one_shot_() &&
+         BeginProvisionally(allows_retry);
 }
 
-bool TransactionBlock::BeginProvisionally() {
+bool TransactionBlock::BeginProvisionally(bool allows_retry) {
   if (transaction_ != nullptr || HasSavepoints()) return false;
   ForgetUnrelatedConflict();
-  if (conflict_ != nullptr) return false;
+  if (conflict_ != nullptr && !allows_retry) return false;
   TransactionService& service = host_.GetTransactionService();
   auto catalog = GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
   if (!catalog.IsOk() || *catalog == nullptr ||
       !roles_.CheckRolesExist(**catalog, variables_).IsOk() || !admission_.TryAcquire())
     return false;
-  transaction_ = service.BeginProvisionally();
+  transaction_ = conflict_ == nullptr ? service.BeginProvisionally()
+                                      : service.BeginClientRetryProvisionally(conflict_->history);
   if (transaction_ == nullptr) return false;
+  conflict_.reset();
   ApplyIsolationLevel();
   catalog_ = *std::move(catalog);
   return true;
 }
 
 void TransactionBlock::DiscardProvisionalTransaction() {
+  if (transaction_->GetConflictHistory().age != transaction_->GetId()) RecordConflict();
   portals_.VisitUnstartedPortals([](Portal& portal) { portal.bind_visibility.reset(); });
   snapshot_use_ = SnapshotUse::kNone;
   used_definitions_.clear();

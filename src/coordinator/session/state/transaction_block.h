@@ -121,9 +121,10 @@ class TransactionBlock {
   // Requires: NeedsSnapshotForDdlOrLock(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot(bool allows_provisional = false);
   // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
-  // the caller calls ConfirmSnapshot() as soon as the statement has started.
-  bool TakeProvisionalSnapshot();
-  // Aborts that transaction, so that TakeSnapshot() begins another one.
+  // the caller calls ConfirmSnapshot() as soon as the statement has started. A client's retry
+  // starts so only with `allows_retry`, and is discarded if Transaction::LacksReservation().
+  bool TakeProvisionalSnapshot(bool allows_retry);
+  // Aborts that transaction, so that TakeSnapshot() begins another one in its place.
   void DiscardProvisionalTransaction();
   // As Transaction::MarkOneShot(). The session must not send any output of a one-shot transaction.
   bool IsOneShot() const { return HasSnapshot() && transaction_->IsOneShot(); }
@@ -315,7 +316,7 @@ class TransactionBlock {
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   void ForgetUnrelatedConflict();
-  bool BeginProvisionally();
+  bool BeginProvisionally(bool allows_retry);
   void MarkOneShot();
   Status AddDefinitionsToCommit();
   void ApplyIsolationLevel();

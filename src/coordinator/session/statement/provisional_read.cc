@@ -48,7 +48,8 @@ Task<Result<bool>> TryProvisionalRead(SessionState& session, Portal& portal,
   ProvisionalReadHistory& history = portal.prepared->statement->GetProvisionalReadHistory();
   if (!history.AdmitExecution()) co_return false;
   if (!block.TryAcquireAdmission()) CO_RETURN_IF_ERROR(co_await block.WaitForAdmission());
-  if (!block.HasSnapshot() && !(block.IsReadCommitted() && block.TakeProvisionalSnapshot()))
+  if (!block.HasSnapshot() &&
+      !(block.IsReadCommitted() && block.TakeProvisionalSnapshot(/*allows_retry=*/false)))
     CO_RETURN_IF_ERROR(co_await block.TakeSnapshot(/*allows_provisional=*/position.is_last));
   if (!AwaitsOwnSnapshot(block, position)) co_return false;
 

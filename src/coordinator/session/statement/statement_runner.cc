@@ -61,12 +61,15 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
     is_started = (co_await StartQuery(session, portal, prepared, {portal.parameters})).IsOk();
   if (is_started) portal.rows->StartRefill(session.refill_progress);
   CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
-  if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
+  // The commit would depend on the outdated definitions, or a retry must first queue for its row.
+  const bool is_discarded =
+      (is_started && !is_plan_valid()) || block.GetTransaction().LacksReservation();
+  if (is_started && !is_discarded && (co_await portal.rows->Refill()).IsOk()) co_return true;
   portal.rows.reset();
   block.GetUndoLog().UndoTo(mark);
   repeated_statement_counter.Increment();
-  if (is_started && !is_plan_valid()) {
-    block.DiscardProvisionalTransaction();  // Its commit would depend on the outdated definitions.
+  if (is_discarded) {
+    block.DiscardProvisionalTransaction();
     co_return false;
   }
   CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
@@ -157,7 +160,7 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
       position.is_awaited && portal.prepared->plan->request_pattern.is_single_round;
   if (may_run_provisionally && !session.block.TryAcquireAdmission())
     CO_RETURN_IF_ERROR(co_await session.block.WaitForAdmission());
-  if (may_run_provisionally && session.block.TakeProvisionalSnapshot()) {
+  if (may_run_provisionally && session.block.TakeProvisionalSnapshot(/*allows_retry=*/true)) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
