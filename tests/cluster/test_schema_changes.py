@@ -272,3 +272,33 @@ def test_truncate_without_a_catalog_change_leaves_no_row(cluster, connection):
             connection.execute(count_query)
             other.execute(statement)
             connection.execute("TRUNCATE staged")
+
+
+def test_distribute_by_changes_the_distribution_and_keeps_the_rows(connection):
+    connection.execute("""
+        CREATE TABLE owners (id int PRIMARY KEY);
+        CREATE TABLE postings (id int PRIMARY KEY, "Owner" int REFERENCES owners, note json);
+        CREATE TABLE monthly (id int, month int) PARTITION BY LIST (month);
+        CREATE TABLE january PARTITION OF monthly FOR VALUES IN (1);
+        INSERT INTO owners SELECT generate_series(0, 9);
+        INSERT INTO postings SELECT n, n % 10 FROM generate_series(1, 100) n;
+        INSERT INTO monthly SELECT n, 1 FROM generate_series(1, 100) n""")
+    for table, clause in [("postings", 'HASH ("Owner")'), ("owners", "REPLICATION"),
+                          ("postings", "REPLICATION"), ("postings", "HASH (id)"), ("monthly", "HASH (month)")]:
+        expected_rows = connection.execute(f"TABLE {table} ORDER BY id").fetchall()
+        old_distribution = connection.execute("TABLE snapshard_distribution").fetchall()
+        connection.execute(f"ALTER TABLE {table} DISTRIBUTE BY {clause}")
+        assert connection.execute("TABLE snapshard_distribution").fetchall() != old_distribution
+        assert connection.execute(f"TABLE {table} ORDER BY id").fetchall() == expected_rows
+        assert connection.execute(f"SELECT * FROM {table} WHERE id = %s",
+                                  [expected_rows[3][0]]).fetchall() == [expected_rows[3]]
+    for statement, sqlstate in [("INSERT INTO postings VALUES (1, 2)", "23505"),
+                                ("INSERT INTO postings VALUES (0, 10)", "23503"),
+                                ("ALTER TABLE postings DISTRIBUTE BY HASH (missing)", "42703"),
+                                ("ALTER TABLE postings DISTRIBUTE BY HASH (note)", "42704"),
+                                ("ALTER TABLE postings DISTRIBUTE BY", "42601"),
+                                ("ALTER TABLE january DISTRIBUTE BY HASH (id)", "42P16")]:
+        with pytest.raises(psycopg.Error) as error:
+            connection.execute(statement)
+        assert error.value.sqlstate == sqlstate, statement
+    connection.execute("DROP TABLE postings, owners, monthly")

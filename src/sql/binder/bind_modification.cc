@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 
@@ -64,8 +65,11 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
   }
   RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
-  return MakeTableReference(scope, relation.GetId(),
-                            node.alias.empty() ? node.table.name : node.alias);
+  TableReference target = MakeTableReference(scope, relation.GetId(),
+                                             node.alias.empty() ? node.table.name : node.alias);
+  if (access_->is_replica_session)
+    target.table = std::make_shared<const TableDefinition>(MakeReplicaTarget(*target.table));
+  return target;
 }
 
 void StatementBinder::AddTargetRange(Scope& scope, const TableReference& target) {

@@ -40,6 +40,7 @@ struct AccessContext {
   bool allows_row_security = true;  // The setting row_security.
   // Within a referential action, FORCE ROW LEVEL SECURITY does not apply to a table's owner.
   bool ignores_forced_row_security = false;
+  bool is_replica_session = false;  // session_replication_role is replica.
   DateOrder date_order = DateOrder::kMonthFirst;
   // Refuses the input that PostgreSQL refuses and release 0.5.0 accepted. It is false where the
   // text can be that old: in a restore, a stored view, and a routine without `has_strict_body`.

@@ -395,6 +395,8 @@ struct TableDefinition : OwnedObject {
   ObjectId identity_index_id = 0;  // For ReplicaIdentity::kIndex.
   uint8_t published_actions = 0;   // Derived from all publications.
   StorageId truncation_id = 0;     // The storage that the last TRUNCATE created, or 0.
+  // DISABLE TRIGGER ALL: a write of this table runs no check or action of these foreign keys.
+  std::vector<ObjectId> disabled_key_ids;
   // Not encoded: in the target of a statement, these fail for a new row that its policies reject.
   ExpressionPtr insertion_check;
   ExpressionPtr update_check;
@@ -424,7 +426,8 @@ struct TableDefinition : OwnedObject {
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
                          parent_id, bound, partition_condition, has_row_security,
                          forces_row_security, policies, replica_identity, identity_index_id,
-                         published_actions, truncation_id, erased_column_count, query, is_populated)
+                         published_actions, truncation_id, erased_column_count, query, is_populated,
+                         AddedIn<6>(disabled_key_ids))
 };
 
 struct NamedColumn {

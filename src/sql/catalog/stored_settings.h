@@ -16,8 +16,12 @@ class Catalog;
 
 inline constexpr ObjectId kDatabaseId = 5;
 inline constexpr ObjectId kAdministratorId = 10;
-// The only parameter that can be stored, and that only a superuser may change.
-inline constexpr std::string_view kSuperuserSettingName = "log_min_duration_statement";
+inline constexpr std::string_view kReplicationRoleName = "session_replication_role";
+
+// Whether the parameter `name`, in lower case, can be stored, and only a superuser may change it.
+inline bool IsSuperuserSetting(std::string_view name) {
+  return name == "log_min_duration_statement" || name == kReplicationRoleName;
+}
 
 // The value that a run-time parameter has at the start of a session.
 struct StoredSetting {

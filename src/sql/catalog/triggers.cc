@@ -121,6 +121,18 @@ std::vector<const TriggerDefinition*> ListTriggers(
   return triggers;
 }
 
+TableDefinition MakeReplicaTarget(TableDefinition table) {
+  table.foreign_keys.clear();
+  table.incoming_foreign_keys.clear();
+  std::erase_if(table.triggers, [](const TriggerDefinition& trigger) {
+    return trigger.firing_mode != 'R' && trigger.firing_mode != 'A';
+  });
+  for (TriggerDefinition& trigger : table.triggers) trigger.firing_mode = 'A';
+  for (TableDefinition& partition : table.partitions)
+    partition = MakeReplicaTarget(std::move(partition));
+  return table;
+}
+
 std::vector<ColumnPosition> ListTriggerAssignedPositions(
     const TableDefinition& table, std::span<const ColumnPosition> written_positions) {
   const auto triggers = ListTriggers(table, kBefore | kRow, kUpdate, written_positions);

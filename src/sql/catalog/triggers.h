@@ -21,6 +21,10 @@ std::vector<const TriggerDefinition*> ListTriggers(
     const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
     std::span<const ColumnPosition> written_positions = {});
 
+// Returns `table` as a target of writes under session_replication_role = replica: it has no foreign
+// keys, and only its REPLICA and ALWAYS triggers are enabled.
+TableDefinition MakeReplicaTarget(TableDefinition table);
+
 // Returns the record of `values`, which has one element for each position.
 ExpressionPtr MakeTriggerRow(const TableDefinition& table, std::span<const ExpressionPtr> values);
 // The reverse. A dropped column is NULL.

@@ -43,6 +43,7 @@ Status DdlEditor::Apply(const ast::EventTriggerCommand& statement) {
 }
 
 void DdlEditor::AddEventTriggers(ObjectId new_table_id) {
+  if (options_.access.is_replica_session) return;
   std::map<std::string, ExpressionPtr> calls;
   for (const auto* routine : catalog_->ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
     for (const EventTrigger& trigger : routine->event_triggers)

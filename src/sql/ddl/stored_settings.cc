@@ -16,12 +16,12 @@ Status ChangeSettings(const ast::SetVariable& change, bool is_superuser,
                       std::vector<StoredSetting>& settings) {
   using Kind = ast::SetVariable::Kind;
   const std::string name = absl::AsciiStrToLower(change.name);
-  if (name == kSuperuserSettingName && !is_superuser)
+  if (IsSuperuserSetting(name) && !is_superuser)
     return MakeError(sql_state::kInsufficientPrivilege,
                      R"(permission denied to set parameter "{}")", name);
   if (change.kind != Kind::kSet) {
     std::erase_if(settings, [&](const StoredSetting& setting) {
-      return change.kind == Kind::kResetAll ? is_superuser || setting.name != kSuperuserSettingName
+      return change.kind == Kind::kResetAll ? is_superuser || !IsSuperuserSetting(setting.name)
                                             : setting.name == name;
     });
     return {};

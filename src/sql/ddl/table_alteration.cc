@@ -109,6 +109,7 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kForceRowSecurity:
     case kExemptOwnerFromRowSecurity:
     case kSetReplicaIdentity:
+    case kSetIdentity:
     case kSetOwner:
     case kSetReservable:
     case kResetReservable:
@@ -207,6 +208,14 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
     StoreTable(std::move(table));
     return {};
   }
+  if (const bool is_replicated = action.kind == ActionKind::kDistributeByReplication;
+      is_replicated || action.kind == ActionKind::kDistributeByHash) {
+    if (!action.name.empty()) RETURN_IF_ERROR(ResolveColumn(table, action.name).GetStatus());
+    table.distribution_column.reset();
+    RETURN_IF_ERROR(SetDistribution(table, ast::Distribution{is_replicated, {action.name}}));
+    RewriteTable(std::move(table), {});
+    return {};
+  }
   const Result<ColumnPosition> position = ResolveColumn(table, action.name);
   if (!position.IsOk()) {
     return SkipOrFail(action.kind == ActionKind::kDropColumn && action.is_conditional,
@@ -214,13 +223,6 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   }
   if (action.kind == ActionKind::kDropColumn)
     return DropColumn(table_id, *position, action.is_cascade);
-  if (const bool is_replicated = action.kind == ActionKind::kDistributeByReplication;
-      is_replicated || action.kind == ActionKind::kDistributeByHash) {
-    table.distribution_column.reset();
-    RETURN_IF_ERROR(SetDistribution(table, ast::Distribution{is_replicated, {action.name}}));
-    RewriteTable(std::move(table), {});
-    return {};
-  }
   if (action.kind == ActionKind::kSetReservable || action.kind == ActionKind::kResetReservable)
     return SetReservable(std::move(table), *position, action.kind == ActionKind::kSetReservable);
   if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
@@ -247,6 +249,14 @@ Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
       return make_state_error("must be declared NOT NULL before identity can be added");
     if (column.default_value != nullptr) return make_state_error("already has a default value");
     RETURN_IF_ERROR(AddColumnSequence(table, position, &*action.column.identity));
+    StoreTable(std::move(table));
+    return {};
+  }
+  if (action.kind == ActionKind::kSetIdentity) {
+    if (column.identity == IdentityKind::kNone)
+      return make_state_error("is not an identity column");
+    column.identity =
+        action.column.identity->is_always ? IdentityKind::kAlways : IdentityKind::kByDefault;
     StoreTable(std::move(table));
     return {};
   }

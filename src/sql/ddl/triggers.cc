@@ -2,6 +2,7 @@
 
 #include "sql/catalog/triggers.h"
 
+#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
@@ -81,6 +82,24 @@ Result<const RoutineDefinition*> ResolveTriggerFunction(const Catalog& catalog,
                    name.name);
 }
 
+Status CheckKeysCanBeDisabled(const Catalog& catalog, const AccessContext& access,
+                              const TableDefinition& table) {
+  if (!IsSuperuser(catalog, access)) {
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     R"(permission denied: the foreign keys of table "{}" are system triggers)",
+                     table.name);
+  }
+  if (table.IsPartitioned() || table.parent_id != 0) {
+    return Error{
+        .code = sql_state::kFeatureNotSupported,
+        .message = fmt::format(
+            R"(DISABLE TRIGGER ALL is not supported for table "{}", because it has foreign keys and is partitioned or a partition)",
+            table.name),
+        .hint = "Use SET session_replication_role = replica."};
+  }
+  return CheckClusterVersionIsActive(6);
+}
+
 }  // namespace
 
 Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
@@ -158,19 +177,23 @@ Status DdlEditor::Apply(const ast::AlterTrigger& statement) {
 }
 
 Status DdlEditor::SetTriggerMode(TableDefinition table, const ast::AlterTableAction& action) {
-  if (action.includes_foreign_keys &&
-      !(table.foreign_keys.empty() && table.incoming_foreign_keys.empty())) {
-    return Error{
-        .code = sql_state::kFeatureNotSupported,
-        .message = fmt::format(
-            R"(DISABLE TRIGGER ALL is not supported for table "{}", because its foreign keys cannot be disabled)",
-            table.name),
-        .hint = "Use DISABLE TRIGGER USER."};
+  std::vector<ObjectId> disabled_key_ids;
+  if (!action.includes_foreign_keys) {
+    disabled_key_ids = table.disabled_key_ids;
+  } else if (action.trigger_mode == 'D') {
+    for (const auto* keys : {&table.foreign_keys, &table.incoming_foreign_keys}) {
+      for (const ForeignKeyDefinition& key : *keys) disabled_key_ids.push_back(key.id);
+    }
+  }
+  const bool changes_keys = disabled_key_ids != table.disabled_key_ids;
+  if (changes_keys) {
+    RETURN_IF_ERROR(CheckKeysCanBeDisabled(*catalog_, options_.access, table));
+    table.disabled_key_ids = std::move(disabled_key_ids);
   }
   if (!action.name.empty() &&
       std::ranges::count(table.triggers, action.name, &TriggerDefinition::name) == 0)
     return MakeMissingTriggerError(table, action.name);
-  if (table.triggers.empty()) return {};
+  if (table.triggers.empty() && !changes_keys) return {};
   for (TriggerDefinition& trigger : table.triggers) {
     if (action.name.empty() || trigger.name == action.name)
       trigger.firing_mode = action.trigger_mode;
@@ -191,7 +214,9 @@ void DdlEditor::UpdateTriggers(const RoutineDefinition& routine) {
   }
 }
 
-void DdlEditor::AddTruncateTriggers(const TableDefinition& table) {
+void DdlEditor::AddTruncateTriggers(const TableDefinition& definition) {
+  const TableDefinition& table =
+      options_.access.is_replica_session ? MakeReplicaTarget(definition) : definition;
   for (const bool is_before : {true, false}) {
     for (const TriggerDefinition* trigger : ListTriggers(table, is_before ? kBefore : 0, kTruncate))
       (is_before ? before_trigger_calls_ : after_trigger_calls_)

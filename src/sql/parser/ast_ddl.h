@@ -224,6 +224,7 @@ struct AlterTableAction {
     kDropNotNull,
     kSetType,
     kAddIdentity,
+    kSetIdentity,  // SET GENERATED.
     kDropIdentity,
     kAddConstraint,
     kAlterConstraint,  // `constraints` has the name and the new timing.

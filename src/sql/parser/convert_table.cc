@@ -162,6 +162,12 @@ ast::Ddl TreeConverter::ConvertAlterTable(const AlterTableStmt& node) {
   for (const AlterTableCmd* action : GetElements<AlterTableCmd>(node.cmds)) {
     if (action->subtype == AT_SetRelOptions || action->subtype == AT_ResetRelOptions) {
       CheckStorageOptions(&CastNode<List>(action->def), nullptr);
+    } else if (action->subtype == AT_DropOids && !clauses_.empty()) {  // See tokens.h.
+      using enum ast::AlterTableAction::Kind;
+      const ast::Distribution distribution = *TakeDistribution();
+      alter.actions.push_back(
+          {.kind = distribution.is_replicated ? kDistributeByReplication : kDistributeByHash,
+           .name = distribution.column.name});
     } else {
       alter.actions.push_back(ConvertAlterAction(*action));
     }
@@ -217,6 +223,15 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       action.kind = kAddIdentity;
       action.column.identity = ConvertIdentity(CastNode<Constraint>(node.def));
       break;
+    case AT_SetIdentity:
+      action.kind = kSetIdentity;
+      for (const DefElem* option : GetElements<DefElem>(&CastNode<List>(node.def))) {
+        const bool is_kind = ToText(option->defname) == "generated";
+        RefuseIf(!is_kind, "ALTER TABLE ALTER COLUMN with identity options");
+        action.column.identity = {.is_always =
+                                      is_kind && CastNode<Integer>(option->arg).ival == 'a'};
+      }
+      break;
     case AT_DropIdentity:
       action.kind = kDropIdentity;
       break;
@@ -246,6 +261,7 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
     case AT_EnableTrigAll:
     case AT_EnableTrigUser:
       action.kind = kSetTriggerMode;
+      action.includes_foreign_keys = node.subtype == AT_EnableTrigAll;
       break;
     case AT_AttachPartition:
     case AT_DetachPartition: {

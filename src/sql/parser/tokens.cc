@@ -141,10 +141,14 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
   if (strcasestr(text.c_str(), "distribute") == nullptr) return clauses;
   const std::vector<Token> tokens = ScanTokens(text);
   bool is_create = false;
+  bool is_alter = false;
   for (size_t index = 0; index + 1 < tokens.size(); ++index) {
     const Token& token = tokens[index];
-    if (index == 0 || tokens[index - 1].text == ";") is_create = token.Is("create");
-    if (!is_create || token.parenthesis_depth != 0) continue;
+    if (index == 0 || tokens[index - 1].text == ";") {
+      is_create = token.Is("create");
+      is_alter = token.Is("alter") && tokens[index + 1].Is("table");
+    }
+    if (!(is_create || is_alter) || token.parenthesis_depth != 0) continue;
     if (!token.Is("distribute") || !tokens[index + 1].Is("by")) continue;
 
     size_t token_count = 0;
@@ -153,6 +157,8 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
     index += token_count - 1;
     std::fill(text.begin() + token.offset,
               text.begin() + tokens[index].offset + tokens[index].text.size(), ' ');
+    if (is_alter)
+      std::ranges::copy(std::string_view("SET WITHOUT OIDS"), text.begin() + token.offset);
   }
   return clauses;
 }

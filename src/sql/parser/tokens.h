@@ -44,6 +44,7 @@ struct DistributionClause {
 
 // Overwrites each DISTRIBUTE BY clause of a CREATE statement in `text` with spaces, so that
 // PostgreSQL's grammar accepts the rest at unchanged offsets. Returns the clauses in order.
+// In ALTER TABLE, the shorter action SET WITHOUT OIDS takes the clause's position.
 Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& text);
 
 // Whether a CREATE VIEW statement has RECURSIVE, which the grammar turns into a WITH query.

@@ -77,7 +77,11 @@ Error MakeUnfinishedBuildError(const std::string& name) {
 }
 
 void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) {
+  const auto is_disabled = [&](const ForeignKeyDefinition& key) {
+    return std::ranges::count(change.table->disabled_key_ids, key.id) > 0;
+  };
   for (const ForeignKeyDefinition& key : change.table->incoming_foreign_keys) {
+    if (is_disabled(key)) continue;
     const bool is_assigned =
         std::ranges::find_first_of(key.referenced_columns, change.assigned_positions) !=
         key.referenced_columns.end();
@@ -86,6 +90,7 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
       assigned_key_ids_.insert(key.id);
   }
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
+    if (is_disabled(key)) continue;
     if (change.new_row && (ChecksRewrittenRows(change, key) || AffectsColumns(change, key.columns)))
       AddOutgoingKey(plan, change, key);
   }

@@ -149,6 +149,6 @@ do $$ begin execute format('revoke usage on schema %I from trigger_user', curren
 drop role trigger_user;
 
 create view item_view as select * from items;
--- let unsupported: alter table items disable trigger all ; create trigger t instead of insert on item_view for each row execute function log_event()
+-- let unsupported: create trigger t instead of insert on item_view for each row execute function log_event()
 -- expect: 0A000
 ${unsupported};

@@ -42,7 +42,7 @@ std::vector<std::string> SplitCommandLine(std::string_view text) {
 }
 
 Status SetInitialVariable(std::string_view name, std::string_view text, VariableValues& values) {
-  if (!IsPrivilegedVariable(name)) return values.SetText(name, text);
+  if (!IsPrivilegedChange(name, text)) return values.SetText(name, text);
   return MakeError(sql_state::kFeatureNotSupported,
                    R"(parameter "{}" cannot be set at start-up: use SET)", name);
 }

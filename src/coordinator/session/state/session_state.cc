@@ -119,6 +119,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     access_.is_dumping = access_.search_path.empty() && !access_.allows_row_security;
     access_.uses_legacy_letter_case =
         *access_source_->GetText("snapshard.legacy_letter_case") == "on";
+    access_.is_replica_session = *access_source_->GetText("session_replication_role") == "replica";
     access_.checks_assertions = access_source_->checks_assertions;
     access_.extra_errors = access_source_->extra_errors;
   }

@@ -98,10 +98,11 @@ void ReportVariableChanges(SessionState& session, std::string& output) {
   session.variables.ReportChanges(output, IsOnStandby(session));
 }
 
-bool IsPrivilegedVariable(std::string_view name) {
+bool IsPrivilegedChange(std::string_view name, std::string_view text) {
   const std::string lower_case_name = ToLowerCase(name);
+  if (lower_case_name == sql::kReplicationRoleName && text == "origin") return false;
   return lower_case_name == "role" || lower_case_name == "session_authorization" ||
-         lower_case_name == sql::kSuperuserSettingName;
+         sql::IsSuperuserSetting(lower_case_name);
 }
 
 Task<Status> SetVariable(SessionState& session, std::string_view name,
@@ -124,7 +125,7 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
     co_return MakeError(sql_state::kInsufficientPrivilege,
                         R"(cannot set parameter "{}" within security-definer function)", name);
   }
-  if (text && IsPrivilegedVariable(name)) {
+  if (text && IsPrivilegedChange(name, *text)) {
     CO_RETURN_IF_ERROR(co_await AuthorizeChange(session, lower_case_name, *text));
   }
   if (lower_case_name == "session_authorization") {

@@ -24,7 +24,7 @@ std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
 void ReportVariableChanges(SessionState& session, std::string& output);
 
 // Whether SetVariable() checks privileges for it. Such a variable cannot be set at start-up.
-bool IsPrivilegedVariable(std::string_view name);
+bool IsPrivilegedChange(std::string_view name, std::string_view text);
 // std::nullopt as `text` restores the initial value.
 Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local);

@@ -266,6 +266,13 @@ Result<std::string> ParseMessageLevel(const Definition& definition, std::string_
   return level;
 }
 
+Result<std::string> ParseReplicationRole(const Definition& definition, std::string_view text,
+                                         VariableValues&) {
+  std::string role = ToLowerCase(text);
+  if (role == "origin" || role == "replica" || role == "local") return role;
+  return MakeInvalidValueError(definition, text);
+}
+
 constexpr bool kReported = true;
 
 constexpr Definition kDefinitions[] = {
@@ -299,6 +306,7 @@ constexpr Definition kDefinitions[] = {
     {"role", "none", AcceptAnyText},
     {"row_security", "on", ParseBoolean},
     {"search_path", R"("$user", public)", ParseSearchPath},
+    {"session_replication_role", "origin", ParseReplicationRole},
     {"snapshard.delegate_calls", "on", ParseDelegateCalls},
     {"snapshard.legacy_letter_case", "off", ParseBoolean},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
@@ -317,7 +325,6 @@ constexpr Definition kDefinitions[] = {
     {"lc_time", "C", AcceptOnlyDefault},
     {"plpgsql.variable_conflict", "error", AcceptOnlyDefault},
     {"quote_all_identifiers", "off", ParseFixedBoolean},
-    {"session_replication_role", "origin", AcceptOnlyDefault},
     {"transform_null_equals", "off", ParseFixedBoolean},
 
     {"cluster_id", ""},
