@@ -10,7 +10,7 @@ install(DIRECTORY deploy/monitoring DESTINATION share/snapshard)
 # The notices of all libraries that the binary links or whose headers it includes.
 set(license_directory ${documentation_directory}/licenses)
 foreach(package libabsl-dev libboost1.81-dev libc6-dev libclang-common-19-dev libcli11-dev libfmt-dev
-        libcurl4-openssl-dev libgmp-dev libjemalloc-dev liblz4-dev libpg-query-dev
+        libcurl4-openssl-dev libgmp-dev libjemalloc-dev liblz4-dev libpg-query-dev libpq-dev
         libcrypt-dev libprotobuf-c-dev libre2-dev
         libspdlog-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev libxxhash-dev libzstd-dev
         linux-libc-dev postgresql-server-dev-15)

@@ -9,6 +9,7 @@
 #include "bench/command.h"
 #include "cli/archive_commands.h"
 #include "cli/cluster_commands.h"
+#include "cli/migrate_commands.h"
 #include "cli/node_process.h"
 #include "cli/resize_commands.h"
 #include "cluster/config.h"
@@ -277,6 +278,7 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddBackupCommand(app, "restore", "Load a backup into an empty cluster",
                                    snapshard::backup::Restore);
   snapshard::cli::AddArchiveCommands(app, snapshard::cli::ExitOnError);
+  snapshard::cli::AddMigrateCommands(app, snapshard::cli::ExitOnError);
   snapshard::bench::AddBenchCommand(app);
   try {
     app.parse(options);

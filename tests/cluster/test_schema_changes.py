@@ -284,7 +284,8 @@ def test_distribute_by_changes_the_distribution_and_keeps_the_rows(connection):
         INSERT INTO postings SELECT n, n % 10 FROM generate_series(1, 100) n;
         INSERT INTO monthly SELECT n, 1 FROM generate_series(1, 100) n""")
     for table, clause in [("postings", 'HASH ("Owner")'), ("owners", "REPLICATION"),
-                          ("postings", "REPLICATION"), ("postings", "HASH (id)"), ("monthly", "HASH (month)")]:
+                          ("postings", "REPLICATION"), ("postings", "HASH (id)"),
+                          ("monthly", "HASH (month)")]:
         expected_rows = connection.execute(f"TABLE {table} ORDER BY id").fetchall()
         old_distribution = connection.execute("TABLE snapshard_distribution").fetchall()
         connection.execute(f"ALTER TABLE {table} DISTRIBUTE BY {clause}")

@@ -1,0 +1,1 @@
+snapshard_add_test(migrate_test migrate)
