@@ -18,7 +18,8 @@ struct Rejected {
 struct Statement {
   std::variant<Query, Ddl, Copy, Explain, TransactionControl, SetTransaction, SetVariable,
                ShowVariable, Discard, Prepare, Execute, Deallocate, DeclareCursor, Fetch,
-               CloseCursor, Maintenance, ChannelCommand, SetConstraints, LockTables, Rejected>
+               CloseCursor, Maintenance, ChannelCommand, SetConstraints, LockTables, RunJob,
+               Rejected>
       node;
   // The statement's bytes in the parsed text, without the semicolon.
   uint32_t text_offset = 0;

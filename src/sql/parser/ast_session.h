@@ -90,6 +90,12 @@ struct DeclareCursor {
   StatementPointer statement;  // A Query.
 };
 
+// CALL snapshard_run_job(...).
+struct RunJob {
+  // A Query that selects the job's name, its table, its statement and its batch size.
+  StatementPointer arguments;
+};
+
 // FETCH and MOVE. NEXT is FORWARD 1, PRIOR is BACKWARD 1, FIRST is ABSOLUTE 1, LAST is ABSOLUTE -1.
 struct Fetch {
   enum class Direction : uint8_t { kForward, kBackward, kAbsolute, kRelative };

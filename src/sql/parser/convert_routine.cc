@@ -179,8 +179,46 @@ ast::RoutineName TreeConverter::ConvertRoutineName(const std::string& kind, cons
   return routine;
 }
 
-ast::Query TreeConverter::ConvertCall(const CallStmt& node) {
-  return MakeInvocation(ast::Query::Invocation::kCall, ConvertExpression(node.funccall));
+TreeConverter::StatementNode TreeConverter::ConvertCall(const CallStmt& node) {
+  ast::ExpressionPointer operand = ConvertExpression(node.funccall);
+  auto* call = HasFailed() ? nullptr : std::get_if<ast::FunctionCall>(&operand->node);
+  if (call != nullptr && call->name.name == "snapshard_run_job" &&
+      (call->name.schema.empty() || call->name.schema == "pg_catalog"))
+    return ConvertRunJob(std::move(*call));
+  return MakeInvocation(ast::Query::Invocation::kCall, std::move(operand));
+}
+
+ast::RunJob TreeConverter::ConvertRunJob(ast::FunctionCall call) {
+  constexpr std::array<std::string_view, 4> kNames = {"name", "table_name", "statement",
+                                                      "batch_size"};
+  constexpr std::array<const char*, 4> kTypeNames = {"text", "regclass", "text", "int4"};
+  constexpr const char* kDefaultBatchSize = "250";
+  const size_t positional_count = call.arguments.size() - call.argument_names.size();
+  std::array<ast::ExpressionPointer, kNames.size()> arguments;
+  bool is_valid = !call.is_distinct && call.order_by.empty();
+  for (size_t index = 0; index < call.arguments.size() && is_valid; ++index) {
+    const size_t position =
+        index < positional_count
+            ? index
+            : std::ranges::find(kNames, call.argument_names[index - positional_count]) -
+                  kNames.begin();
+    is_valid = position < arguments.size() && arguments[position] == nullptr;
+    if (is_valid) arguments[position] = std::move(call.arguments[index]);
+  }
+  if (arguments.back() == nullptr)
+    arguments.back() = ast::MakeNode(ast::Literal{ast::Literal::Kind::kInteger, kDefaultBatchSize});
+  if (!is_valid || std::ranges::any_of(arguments, [](const auto& value) { return !value; })) {
+    Fail(sql_state::kUndefinedFunction,
+         "snapshard_run_job() takes name, table_name, statement and optionally batch_size");
+    return {};
+  }
+  ast::Query query;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    ast::Cast cast{std::move(arguments[index]), {.name = {"pg_catalog", kTypeNames[index]}}};
+    std::get<ast::Select>(query.body).items.push_back({ast::MakeNode(std::move(cast))});
+  }
+  return {std::make_shared<ast::Statement>(
+      ast::Statement{std::move(query), text_offset_, static_cast<uint32_t>(text_.size())})};
 }
 
 TreeConverter::StatementNode TreeConverter::ConvertDo(const DoStmt& node) {

@@ -154,7 +154,8 @@ class TreeConverter {
   std::vector<ast::RoutineParameter> ConvertRoutineParameters(const List* nodes);
   ast::DeclaredType ConvertDeclaredType(const TypeName& node);
   ast::RoutineName ConvertRoutineName(const std::string& kind, const void* node);
-  ast::Query ConvertCall(const CallStmt& node);
+  StatementNode ConvertCall(const CallStmt& node);
+  ast::RunJob ConvertRunJob(ast::FunctionCall call);
   StatementNode ConvertDo(const DoStmt& node);
 
   // convert_trigger.cc

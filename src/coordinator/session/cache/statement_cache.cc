@@ -100,6 +100,7 @@ const sql::ast::Query* ParsedStatement::FindQuery() const {
   }
   if (const auto* explain = node->GetIf<sql::ast::Explain>()) node = explain->statement.get();
   if (const auto* cursor = node->GetIf<sql::ast::DeclareCursor>()) node = cursor->statement.get();
+  if (const auto* job = node->GetIf<sql::ast::RunJob>()) node = job->arguments.get();
   return node->GetIf<sql::ast::Query>();
 }
 

@@ -6,6 +6,7 @@
 #include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/statement/batch_job.h"
 #include "coordinator/session/statement/database_statements.h"
 #include "coordinator/session/statement/full_vacuum.h"
 #include "coordinator/session/statement/lock_statements.h"
@@ -409,6 +410,17 @@ class UtilityRunner {
                                               [this](const ast::Ddl& ddl) { return Run(ddl); }));
     portal_.command_tag = statement.command_tag;
     co_return Status();
+  }
+
+  Task<Status> Run(const ast::RunJob& /*statement*/) {
+    portal_.command_tag = "CALL";
+    if (block_.IsInBlock() || position_.has_other_statements) {
+      co_return MakeError(sql_state::kActiveSqlTransaction,
+                          "snapshard_run_job() cannot run inside a transaction block");
+    }
+    if (session_.IsReadOnly()) co_return MakeReadOnlyError("snapshard_run_job()");
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    co_return co_await RunBatchJob(session_, portal_);
   }
 
   Task<Status> Run(const ast::LockTables& statement) {
