@@ -32,7 +32,7 @@ Task<Result<std::span<const KeyValue>>> RangeCursor::ReadRows(size_t max_row_cou
 
 Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   PrimaryContext& context = request_.GetContext();
-  const bool uses_worker = !request_.GetMessage().acquires_locks &&
+  const bool uses_worker = (!request_.GetMessage().acquires_locks || access_.HasScanThread()) &&
                            (request_.IsLargeScan() || examined_key_count_ >= kLargeScanKeyCount);
   // A long scan is likely to skip a version, and would then run twice.
   if (uses_worker && request_.GetMessage().reports_skipped_writers) {

@@ -115,7 +115,10 @@ Task<Result<std::vector<std::string>>> RequestAccess::SampleKeys(KeyRange range,
 
 Task<> RequestAccess::AcquireScanThread() {
   co_await request_.ResumeOnLoop();
-  task_permit_.emplace(context_.task_throttle, request_.GetMessage().transaction_id);
+  // The ranges of an index build are separate transactions, which share one limit.
+  const data_protocol::Execute& message = request_.GetMessage();
+  task_permit_.emplace(context_.task_throttle,
+                       message.acquires_locks ? kInvalidTransactionId : message.transaction_id);
   co_await task_permit_->WaitForGrant(context_.transactions.GetOptions().scan_thread_count);
   co_await request_.ResumeOnWorker(context_.scan_worker);
 }

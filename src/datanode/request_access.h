@@ -38,6 +38,7 @@ class RequestAccess final : public ShardAccess {
                             RowChange change) override;
   Task<Result<std::optional<bool>>> TryInsert(std::string_view key, std::string_view value,
                                               BucketId bucket) override;
+  Task<Result<std::vector<bool>>> InsertUnusedKeys(std::span<const BulkRow> rows) override;
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override {
     return BufferWrite({.key = key, .value = value, .bucket = bucket, .change = change});
@@ -70,6 +71,7 @@ class RequestAccess final : public ShardAccess {
 
   // The rest is for cursors, on the loop's thread.
 
+  bool HasScanThread() const { return task_permit_.has_value(); }  // Any thread may call it.
   // Whether the snapshot may see versions that have been superseded in the row store. Any thread
   // may call it, after it has read the newest versions.
   bool IsBelowHorizon() const;

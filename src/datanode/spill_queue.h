@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/hash_map.h"
+#include "datanode/bulk_lock.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "storage/write_set.h"
@@ -32,6 +33,14 @@ class SpillQueue {
   // Requires: the owner's last acquisition is a new lock on `key`, and the key has no version in
   // the overlay or the row store.
   void Add(CommandId command_id, const RowWrite& row);
+  // Starts a batch that locks those of `rows` for which `is_free` is true, and adds its lock to
+  // `bulk_locks`. Requires: nobody holds these keys, and the overlay has no version of them.
+  void LockBulkRows(std::span<const BulkRow> rows, const std::vector<bool>& is_free,
+                    BulkLock::List& bulk_locks);
+  // Follows that call with the same `rows`. Logs those for which `is_new` is true, and unlocks the
+  // others. Requires: the new ones are locked, and have no version in the row store.
+  void AddBulkRows(CommandId command_id, std::span<const BulkRow> rows,
+                   const std::vector<bool>& is_new);
   // Logs the rows that have been added.
   void Seal();
   // Discards the rows of `command_id` and later commands, including those that are stored.
@@ -54,8 +63,12 @@ class SpillQueue {
  private:
   struct SealedBatch {
     std::unique_ptr<LockOwner> owner;
-    size_t size = 0;  // In bytes.
+    size_t size = 0;                      // In bytes.
+    std::unique_ptr<BulkLock> bulk_lock;  // Null unless it comes from AddBulkRows().
   };
+
+  std::unique_ptr<LockOwner> CreateBatchOwner() const;
+  void ReleaseBatch(SealedBatch& batch);
 
   LockOwner& owner_;
   const HistoryPosition history_position_;
@@ -66,6 +79,7 @@ class SpillQueue {
   CommandId last_command_id_ = 0;        // The highest that has spilled.
   std::string rows_;                     // Of the open batch.
   std::unique_ptr<LockOwner> open_batch_;
+  SealedBatch bulk_batch_;  // Between LockBulkRows() and AddBulkRows().
   std::deque<SealedBatch> sealed_batches_;
   size_t sealed_size_ = 0;
   HashMap<std::pair<CommandId, std::string>, uint32_t> catalog_indexes_;  // With a key prefix.

@@ -199,6 +199,7 @@ LocalTransaction* TransactionTable::FindInherited(const InheritedPart& part) {
 LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& request) {
   CHECK(!unrestored_locks_.HasKey(key));
   if (inherited_transaction_count_ > 0) RestoreWriteLocks(key);
+  if (!bulk_locks_.empty()) BulkLock::RestoreLock(bulk_locks_, key, locks_);
   return locks_.Acquire(key, request);
 }
 

@@ -49,6 +49,7 @@ class TransactionTable final : private GroupStateListener {
   ClaimOrder& GetClaimOrder() { return claim_order_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
+  BulkLock::List& GetBulkLocks() { return bulk_locks_; }
   InheritedSpills& GetInheritedSpills() { return inherited_spills_; }
   UnrestoredLockRanges& GetUnrestoredLocks() { return unrestored_locks_; }
 
@@ -177,6 +178,7 @@ class TransactionTable final : private GroupStateListener {
   Function<void()> handle_late_decision_;
 
   LockTable locks_{[this](const LockOwner& claims) { HandleFirstClaim(claims); }};
+  BulkLock::List bulk_locks_;
   NewRowReservations new_row_reservations_{locks_};
   VersionOverlay overlay_;
   RecentWriters writers_;

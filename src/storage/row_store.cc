@@ -6,6 +6,7 @@
 #include "storage/cache_record.h"
 #include "storage/key_range.h"
 #include "storage/lock_marker.h"
+#include "storage/sorted_key_reader.h"
 
 namespace snapshard {
 namespace {
@@ -192,6 +193,16 @@ Result<std::string_view> RowStore::ReadHistory(std::string_view key, ReadMode mo
                                                std::string& buffer) const {
   ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kHistory, key, mode, buffer));
   return is_found ? std::string_view(buffer) : std::string_view();
+}
+
+Status RowStore::VisitStoredKeys(std::span<const BulkRow> rows, KeyVisitor visitor) const {
+  RETURN_IF_ERROR(
+      ReadSortedKeys(store_, Keyspace::kRows, rows, [&](size_t index, std::string_view row) {
+        const RowVersion version = StoredRow(row).Resolve(bulk_loads_);
+        if (version.value) visitor(index, version);
+      }));
+  return ReadSortedKeys(store_, Keyspace::kHistory, rows,
+                        [&](size_t index, std::string_view) { visitor(index, {}); });
 }
 
 Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode) const {

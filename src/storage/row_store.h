@@ -72,6 +72,12 @@ class RowStore {
   // Returns the highest commit version of a lock marker, or 0 if every retained snapshot sees it.
   Result<SnapshotVersion> ReadLockMarker(std::string_view key, ReadMode mode) const;
 
+  // Calls `visitor` with the index of each of `rows` whose key has a version, and the newest one,
+  // and then with an empty version for each key that has superseded ones. It blocks. Requires: the
+  // keys ascend.
+  using KeyVisitor = absl::FunctionRef<void(size_t index, const RowVersion&)>;
+  Status VisitStoredKeys(std::span<const BulkRow> rows, KeyVisitor visitor) const;
+
   // These replace their output by the versions of `range` that `reader` sees, and truncate
   // `range` to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
   // returns the writer whose decision must be awaited before it is repeated, if there is one.

@@ -56,6 +56,13 @@ struct LockedRow {
   std::optional<uint32_t> spill_catalog_index;
 };
 
+// An entry of an index.
+struct BulkRow {
+  std::string_view key;
+  std::string_view value;
+  BucketId bucket = 0;
+};
+
 class IncrementAccess;
 
 // One request's access to the rows of a group. Reads see the transaction's snapshot, and its own
@@ -78,8 +85,8 @@ class ShardAccess {
                                                             size_t /*range_count*/) {
     co_return std::vector<std::string>();
   }
-  // These enclose the computation of each chunk of a parallel task. The first may wait for other
-  // tasks of the transaction.
+  // These enclose the computation of each chunk of a parallel task, and of each batch of an index
+  // build. The first may wait for other tasks of the transaction, or for other builds.
   virtual Task<> AcquireScanThread() { co_return; }
   virtual Task<> ReleaseScanThread() { co_return; }
 
@@ -108,6 +115,12 @@ class ShardAccess {
                                                       BucketId bucket) {
     CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await Insert(key, value, bucket, {}));
     co_return std::optional(is_inserted);
+  }
+  // As TryInsert() for those of `rows` whose keys no transaction has used, at a fraction of its
+  // cost. Returns for each row whether it is inserted now, or was already committed with this
+  // value. It may leave any row to the caller. Requires: the keys ascend, and are distinct.
+  virtual Task<Result<std::vector<bool>>> InsertUnusedKeys(std::span<const BulkRow> rows) {
+    co_return std::vector<bool>(rows.size());
   }
   // Buffers a row, or a deletion for std::nullopt. Returns 54000 past the transaction size limit.
   // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a

@@ -21,6 +21,8 @@ constexpr size_t kMaxSessionCount = 65000;
 
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 
+bool HasBuilds(const sql::Catalog& catalog) { return !catalog.ListTablesWithBuilds().empty(); }
+
 Error MakeTooManyClientsError() {
   return MakeError(sql_state::kTooManyConnections, "sorry, too many clients already");
 }
@@ -53,6 +55,8 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
   if (host_.GetOptions().loop_index == 0) {
     build_cleanup_task_ = RemoveAbandonedBuildsPeriodically();
     build_cleanup_task_.Start();
+    build_resumption_task_ = ResumeAbandonedBuildsPeriodically();
+    build_resumption_task_.Start();
     index_rebuild_task_ = RebuildStaleIndexes();
     index_rebuild_task_.Start();
     view_conversion_task_ = ConvertTextViews();
@@ -223,14 +227,21 @@ Task<std::vector<std::shared_ptr<const sql::Catalog>>> SessionServer::PollDataba
 }
 
 Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
-  DatabasePoll poll{.has_work = [](const sql::Catalog& catalog) {
-    return !catalog.ListTablesWithBuilds().empty();
-  }};
+  DatabasePoll poll{.has_work = HasBuilds};
   while (true) {
     const auto catalogs = co_await PollDatabases(poll);
     // A failure is a failover or a conflict with another coordinator; the next round tries again.
     for (const auto& catalog : catalogs)
       std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
+  }
+}
+
+Task<> SessionServer::ResumeAbandonedBuildsPeriodically() {
+  DatabasePoll poll{.has_work = HasBuilds};
+  while (true) {
+    const auto catalogs = co_await PollDatabases(poll);
+    for (const auto& catalog : catalogs)
+      co_await sql::ResumeAbandonedBuilds(host_.GetTransactionService(), host_.GetLoop(), catalog);
   }
 }
 

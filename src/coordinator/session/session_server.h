@@ -54,6 +54,7 @@ class SessionServer {
   // client may have concluded that it failed.
   Task<> EndSessionsAfterPauses();
   Task<> RemoveAbandonedBuildsPeriodically();
+  Task<> ResumeAbandonedBuildsPeriodically();
   Task<> RebuildStaleIndexes();
   Task<> ConvertTextViews();
   // Waits for at least a second, and returns the latest catalog that this loop has received.
@@ -73,6 +74,7 @@ class SessionServer {
   Function<void()> on_drained_;
   Task<> pause_detection_task_;
   Task<> build_cleanup_task_;
+  Task<> build_resumption_task_;
   Task<> index_rebuild_task_;
   Task<> view_conversion_task_;
 };

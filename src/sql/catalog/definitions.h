@@ -125,6 +125,24 @@ struct IndexKey {
 
 enum class IndexConstraint : uint8_t { kNone, kUnique, kPrimaryKey };
 
+// The row keys in [begin, end) of a table and its partitions, without their StorageId.
+struct RowKeyRange {
+  std::string begin;
+  std::string end;
+
+  bool operator==(const RowKeyRange&) const = default;
+  SNAPSHARD_FIELDS(begin, end)
+};
+
+// What another coordinator needs to resume the online build of an index.
+struct BuildProgress {
+  uint32_t range_count = 0;
+  std::vector<RowKeyRange> pending_ranges;  // Each row outside them has its entry.
+  bool is_resumed = false;                  // No session awaits the build.
+
+  SNAPSHARD_FIELDS(range_count, pending_ranges, is_resumed)
+};
+
 // Entries are stored in one of three ways:
 //   clustered  The table's rows are the entries. `storage_id` is the table's. Only a primary key
 //              that includes the distribution column can be; its keys are ascending columns.
@@ -183,6 +201,8 @@ struct IndexDefinition {
   // By the index of a key: its declared collation, unless that is its column's or the default.
   std::map<uint32_t, std::string> collations;
 
+  std::optional<BuildProgress> build_progress;  // Only with a `builder_id`.
+
   bool HasEntries() const { return operator_classes.empty(); }
 
   // A key and the predicate as a query has them: with the current constraints of each domain.
@@ -198,7 +218,7 @@ struct IndexDefinition {
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
                          query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method,
-                         operator_classes, AddedIn<6>(collations))
+                         operator_classes, AddedIn<6>(collations), AddedIn<6>(build_progress))
 };
 
 struct CheckDefinition {

@@ -28,20 +28,6 @@ bool RequiresOwnTransaction(const ast::Ddl& statement, bool is_strict) {
            std::ranges::any_of(alter->actions, &ast::AlterTableAction::is_concurrent)));
 }
 
-// `catalog` results from `old_catalog` by a statement that only validates constraints.
-Status MarkChangesCompatible(const Catalog& old_catalog, CatalogPointer& catalog) {
-  const CatalogChange old_change = old_catalog.GetUncommittedChange();
-  CatalogChange marks;
-  const CatalogChange change = catalog->GetUncommittedChange();
-  for (const auto& [id, definition] : change.definitions) {
-    if (!old_change.definitions.contains(id) || old_change.IsCompatible(id))
-      marks.compatible_table_ids.push_back(id);
-  }
-  const auto marked_catalog = std::make_shared<Catalog>(*catalog);
-  catalog = marked_catalog;
-  return marked_catalog->Apply(marks);
-}
-
 Task<Status> CheckTableIsEmpty(ObjectId table_id, const DdlContext& context) {
   const Result<uint64_t> result = co_await RunRowWork(PlanEmptinessCheck(context.catalog, table_id),
                                                       context.transaction, context);
@@ -137,6 +123,8 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
   DdlResult result{.command_tag = statement.command_tag};
   if (context.is_only_statement && CanRunOnline(statement)) {
     CO_RETURN_IF_ERROR(co_await RunOnline(statement, context, result));
+  } else if (context.is_only_statement && DropsResumedBuild(statement, context)) {
+    CO_RETURN_IF_ERROR(co_await DropResumedBuild(statement, context, result));
   } else {
     CO_RETURN_IF_ERROR(
         co_await context.run_interruptibly(RunInTransaction(statement, context, result)));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "runtime/event_loop.h"
 #include "sql/binder/variable_names.h"
 #include "sql/catalog/access.h"
 #include "sql/executor/execution.h"
@@ -45,6 +46,10 @@ struct DdlContext {
   std::function<Task<Status>(Task<Status> task, std::chrono::milliseconds timeout, Error error)>
       run_with_timeout =
           [](Task<Status> task, std::chrono::milliseconds, const Error&) { return task; };
+  // An online build divides a table with this many rows into ranges, which run concurrently on
+  // `loop`. 0 is never.
+  uint32_t min_parallel_row_count = 0;
+  EventLoop* loop = nullptr;
 };
 
 struct DdlResult {
@@ -65,9 +70,14 @@ Task<Result<std::shared_ptr<const Catalog>>> GetNewestCatalog(
     const TransactionService& service, Transaction& transaction,
     std::shared_ptr<const Catalog> catalog);
 
-// Removes the indexes and constraints of online builds whose session was lost. A coordinator calls
-// it about once a second; it sends nothing unless `cached_catalog` has a build under way.
+// Removes the indexes and constraints of online builds whose session was lost, unless they have a
+// BuildProgress. A coordinator calls it about once a second; it sends nothing unless
+// `cached_catalog` has a build under way.
 Task<Status> RemoveAbandonedBuilds(TransactionService& service,
                                    std::shared_ptr<const Catalog> cached_catalog);
+
+// Finishes the lost builds that have one, and logs their results. It is called in the same way.
+Task<> ResumeAbandonedBuilds(TransactionService& service, EventLoop& loop,
+                             std::shared_ptr<const Catalog> cached_catalog);
 
 }  // namespace snapshard::sql

@@ -341,11 +341,32 @@ Status DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
       table.columns[*check.not_null_column].is_not_null = true;
       return true;
     });
+    for (IndexDefinition& index : table.indexes) {
+      if (is_built(index)) index.build_progress.reset();
+    }
     VisitMembers(table, [&](auto& member) {
       if (!is_built(member)) return;
       if (member.state == BuildState::kBuilding) member.state = BuildState::kValid;
       member.builder_id = kInvalidTransactionId;
     });
+    StoreTable(std::move(table));
+  }
+  return FinishChange();
+}
+
+Status DdlEditor::SetBuildProgress(ObjectId index_id, TransactionId builder_id,
+                                   const BuildProgress& progress) {
+  const Relation relation = catalog_->FindRelation(index_id);
+  const TransactionId old_builder_id = relation.index->builder_id;
+  std::vector<ObjectId> table_ids = {relation.table->id};
+  if (builder_id != old_builder_id)
+    std::ranges::copy(ListPartitionIds(table_ids[0]), std::back_inserter(table_ids));
+  for (const ObjectId table_id : table_ids) {
+    TableDefinition table = CopyTable(table_id);
+    for (IndexDefinition& index : table.indexes) {
+      if (index.builder_id == old_builder_id) index.builder_id = builder_id;
+      if (index.id == index_id) index.build_progress = progress;
+    }
     StoreTable(std::move(table));
   }
   return FinishChange();

@@ -43,6 +43,9 @@ class DdlEditor {
   Status Apply(const ast::Ddl& statement);
   // Makes the indexes and constraints of `builder_id` valid, or removes them.
   Status FinishBuild(TransactionId builder_id, bool is_successful);
+  // Requires: the index is being built.
+  Status SetBuildProgress(ObjectId index_id, TransactionId builder_id,
+                          const BuildProgress& progress);
   // Gives a stale index new storage, or makes one that is being rebuilt valid.
   Status AdvanceRebuild(ObjectId index_id);
 

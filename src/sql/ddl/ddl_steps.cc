@@ -78,6 +78,19 @@ Task<Status> FireTriggers(std::vector<ExpressionPtr> calls, const DdlContext& co
   co_return co_await context.transaction.RunComputation(CallTriggers(std::move(calls), context));
 }
 
+Status MarkChangesCompatible(const Catalog& old_catalog, CatalogPointer& catalog) {
+  const CatalogChange old_change = old_catalog.GetUncommittedChange();
+  CatalogChange marks;
+  const CatalogChange change = catalog->GetUncommittedChange();
+  for (const auto& [id, definition] : change.definitions) {
+    if (!old_change.definitions.contains(id) || old_change.IsCompatible(id))
+      marks.compatible_table_ids.push_back(id);
+  }
+  const auto marked_catalog = std::make_shared<Catalog>(*catalog);
+  catalog = marked_catalog;
+  return marked_catalog->Apply(marks);
+}
+
 Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog) {
   CO_ASSIGN_OR_RETURN(catalog, Catalog::Decode(image, catalog.get()));
   co_return Status();
@@ -181,13 +194,13 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
   } else {
     CO_ASSIGN_OR_RETURN(plan, PlanStatement(std::move(work.statement), *work.catalog));
   }
-  const auto execution =
-      Execution::Start(std::move(plan), {.transaction = transaction,
-                                         .virtual_tables = context.virtual_tables,
-                                         .context = context.evaluation,
-                                         .memory_budget_bytes = ChooseMemoryBudget(),
-                                         .is_row_work = !work.is_user_query,
-                                         .is_part_of_ddl = true});
+  const auto execution = Execution::Start(
+      std::move(plan), {.transaction = transaction,
+                        .virtual_tables = context.virtual_tables,
+                        .context = context.evaluation,
+                        .memory_budget_bytes = ChooseMemoryBudget() / work.memory_budget_divisor,
+                        .is_row_work = !work.is_user_query,
+                        .is_part_of_ddl = true});
   Task<Status> task = ReadResult(*execution, work, context);
   if (!work.owner.empty()) {
     task = dynamic_cast<RoutineHost&>(*context.evaluation.host)

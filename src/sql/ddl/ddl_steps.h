@@ -12,6 +12,9 @@ using CatalogPointer = std::shared_ptr<const Catalog>;
 // Replaces `catalog` by that of `image`. Must run as a computation, since it can take seconds.
 Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog);
 
+// `catalog` results from `old_catalog` by changes that do not affect what a writer must enforce.
+Status MarkChangesCompatible(const Catalog& old_catalog, CatalogPointer& catalog);
+
 // Returns the first of `id_count` consecutive IDs.
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count);
 

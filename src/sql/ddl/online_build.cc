@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
-#include "sql/ddl/step_runner.h"
+#include "common/cluster_version.h"
+#include "common/logging.h"
+#include "sql/ddl/index_backfill.h"
 
 namespace snapshard::sql {
 namespace {
@@ -55,11 +57,17 @@ Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
   co_return Status();
 }
 
-// Makes one pass over the rows for the first member of the build whose ID is above `finished_id`.
-// Sets `next_finished_id` to its ID unless it needs another pass, and to nothing if there is none.
-Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
-                          Transaction& transaction, CatalogPointer catalog, ObjectId finished_id,
-                          int earlier_pass_count, std::optional<ObjectId>& next_finished_id) {
+Error MakeLostBuildError() {
+  return MakeError(sql_state::kConnectionFailure,
+                   "the online build was abandoned because its coordinator lost its session");
+}
+
+// Validates the first member of the build whose ID is above `finished_id`, unless that is an index.
+// Sets `next_id` to its ID, or to nothing if there is none.
+Task<Status> ValidateNextMember(const DdlContext& context, TransactionId builder_id,
+                                Transaction& transaction, CatalogPointer catalog,
+                                ObjectId finished_id, std::optional<ObjectId>& next_id,
+                                bool& is_index) {
   std::map<ObjectId, ObjectId> table_ids;  // By member ID.
   for (const TableDefinition* table : catalog->ListTablesWithBuilds()) {
     const auto* parent = catalog->Find<TableDefinition>(table->parent_id);
@@ -75,33 +83,85 @@ Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
       }
     });
   }
-  next_finished_id.reset();
+  next_id.reset();
   if (table_ids.empty()) co_return Status();
   const auto [member_id, table_id] = *table_ids.begin();
-  uint64_t skipped_row_count = 0;
-  for (RowWork& work : PlanValidation(catalog, table_id, member_id, earlier_pass_count)) {
-    CO_ASSIGN_OR_RETURN(skipped_row_count,
-                        co_await RunRowWork(std::move(work), transaction, context));
-  }
-  next_finished_id = skipped_row_count == 0 ? member_id : finished_id;
+  next_id = member_id;
+  is_index = catalog->FindRelation(member_id).index != nullptr;
+  if (is_index) co_return Status();
+  for (RowWork& work : PlanValidation(catalog, table_id, member_id))
+    CO_RETURN_IF_ERROR((co_await RunRowWork(std::move(work), transaction, context)).GetStatus());
   co_return Status();
 }
 
-// A pass commits its entries, and later passes skip only rows that still have none.
-Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id,
-                           StepRunner locking_runner) {
-  int unfinished_pass_count = 0;
+Status CheckBuilder(const Catalog& catalog, ObjectId index_id, TransactionId builder_id) {
+  const IndexDefinition* index = catalog.FindRelation(index_id).index;
+  if (index != nullptr && index->builder_id == builder_id) return {};
+  return MakeLostBuildError();
+}
+
+// Also passes the build from `old_builder_id` to `builder_id`.
+Task<Status> ApplyProgress(CatalogPointer& catalog, ObjectId index_id, TransactionId old_builder_id,
+                           TransactionId builder_id, BuildProgress progress) {
+  CO_RETURN_IF_ERROR(CheckBuilder(*catalog, index_id, old_builder_id));
+  const AccessContext access;
+  const EvaluationContext evaluation;
+  DdlEditor editor(*catalog, {access, evaluation});
+  CO_RETURN_IF_ERROR(editor.SetBuildProgress(index_id, builder_id, progress));
+  const CatalogPointer old_catalog = std::exchange(catalog, editor.GetCatalog());
+  co_return MarkChangesCompatible(*old_catalog, catalog);
+}
+
+Task<Status> RecordProgress(const DdlContext& context, ObjectId index_id, TransactionId builder_id,
+                            BuildProgress progress) {
   StepRunner runner(context.service, context.catalog);
-  for (std::optional<ObjectId> progress = 0; progress;) {
-    const ObjectId finished_id = *progress;
+  co_return co_await runner.Run(
+      kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
+        return transaction.RunComputation(
+            ApplyProgress(catalog, index_id, builder_id, builder_id, progress));
+      });
+}
+
+// Sets `progress` to that of the build, or to nothing if it no longer has `old_builder_id`.
+Task<Status> AdoptBuild(CatalogPointer& catalog, ObjectId index_id, TransactionId old_builder_id,
+                        TransactionId builder_id, std::optional<BuildProgress>& progress) {
+  progress.reset();
+  if (!CheckBuilder(*catalog, index_id, old_builder_id).IsOk()) co_return Status();
+  progress = catalog->FindRelation(index_id).index->build_progress;
+  progress->is_resumed = true;
+  co_return co_await ApplyProgress(catalog, index_id, old_builder_id, builder_id, *progress);
+}
+
+// The state of a build whose definitions are committed.
+struct PublishedBuild {
+  TransactionId builder_id = kInvalidTransactionId;
+  std::function<Task<Status>(Transaction&)> lock_tables;  // As in StepRunner.
+  bool is_resumable = false;              // Its only member is an index without a constraint.
+  std::optional<BuildProgress> progress;  // The last one that may have been recorded.
+};
+
+Task<Status> ValidateBuild(const DdlContext& context, PublishedBuild& build) {
+  StepRunner runner(context.service, context.catalog);
+  for (std::optional<ObjectId> member_id = 0; member_id;) {
+    const ObjectId finished_id = *member_id;
+    bool is_index = false;
     CO_RETURN_IF_ERROR(co_await runner.Run(
         kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
-          return RunBuildPass(context, builder_id, transaction, catalog, finished_id,
-                              unfinished_pass_count, progress);
+          return ValidateNextMember(context, build.builder_id, transaction, catalog, finished_id,
+                                    member_id, is_index);
         }));
-    unfinished_pass_count = progress == finished_id ? unfinished_pass_count + 1 : 0;
-    CO_RETURN_IF_ERROR(
-        co_await locking_runner.WaitForNextPass(unfinished_pass_count, kMaxAttemptCount));
+    if (!member_id || !is_index) continue;
+    BackfillOptions options{
+        *member_id, kMaxAttemptCount,
+        [&](const Catalog& catalog) { return CheckBuilder(catalog, *member_id, build.builder_id); },
+        build.lock_tables, build.progress};
+    if (build.is_resumable) {
+      options.record_progress = [&](BuildProgress progress) {
+        build.progress = progress;
+        return RecordProgress(context, *member_id, build.builder_id, std::move(progress));
+      };
+    }
+    CO_RETURN_IF_ERROR(co_await BackfillIndex(context, std::move(options)));
   }
   co_return Status();
 }
@@ -120,10 +180,8 @@ Task<Status> EndBuild(Transaction& transaction, CatalogPointer& catalog, Transac
                       bool is_successful) {
   // Otherwise RemoveAbandonedBuilds() may have removed the result. If it does so after this
   // snapshot, its change aborts this one.
-  if (is_successful && transaction.GetSnapshot().IsVisible(builder_id)) {
-    co_return MakeError(sql_state::kConnectionFailure,
-                        "the online build was abandoned because its coordinator lost its session");
-  }
+  if (is_successful && transaction.GetSnapshot().IsVisible(builder_id))
+    co_return MakeLostBuildError();
   co_return co_await transaction.RunComputation(
       ApplyBuildResult(catalog, builder_id, is_successful));
 }
@@ -149,6 +207,89 @@ Task<Status> LockBuildTables(const ast::Ddl& statement, const DdlContext& contex
                                   GlobalLockMode::kShareUpdateExclusive, builder.GetId()));
   table_ids = trial.GetAffectedTableIds();
   co_return Status();
+}
+
+bool IsOutage(const Status& status) {
+  return status.HasCode(sql_state::kTransactionResolutionUnknown) ||
+         status.HasCode(sql_state::kCannotConnectNow) ||
+         status.HasCode(sql_state::kConnectionFailure) ||
+         status.HasCode(sql_state::kSerializationFailure);
+}
+
+Error MakeContinuingBuildError(const Status& cause) {
+  Error error = MakeError(sql_state::kTransactionResolutionUnknown,
+                          "the index build was interrupted, and may continue in the background");
+  error.detail = cause.GetError().message;
+  error.hint = "snapshard_index_builds shows its progress, and DROP INDEX stops it.";
+  return error;
+}
+
+// Takes the second and the third step. `status` is the result of the first.
+Task<Status> CompleteBuild(const DdlContext& context, PublishedBuild build, Status status) {
+  // The whole validation is interruptible, so its steps need not be.
+  if (status.IsOk()) status = co_await context.run_interruptibly(ValidateBuild(context, build));
+  if (status.HasCode(sql_state::kTransactionResolutionUnknown) && !build.progress) {
+    // Whatever the outcome of that step, the statement has no effect.
+    co_return MakeError(sql_state::kCannotConnectNow,
+                        "the online build was abandoned because the manager did not answer");
+  }
+  StepRunner runner(context.service, context.catalog, context.run_interruptibly);
+  runner.lock_tables = build.lock_tables;
+  if (status.IsOk()) status = co_await FinishBuild(runner, build.builder_id, true);
+  if (build.progress && IsOutage(status)) co_return MakeContinuingBuildError(status);
+  if (status.IsOk() || status.HasCode(sql_state::kTransactionResolutionUnknown)) co_return status;
+  // The client must not see the error while the definitions still refuse rows.
+  Status removal =
+      co_await FinishBuild({context.service, context.catalog}, build.builder_id, false);
+  while (removal.HasCode(sql_state::kSerializationFailure)) {
+    removal = co_await FinishBuild({context.service, context.catalog, context.run_interruptibly},
+                                   build.builder_id, false);
+  }
+  if (!build.progress) co_return status;
+  // No coordinator has resumed the build if its builder has outlived the removal.
+  const Result<TransactionOutcome> outcome = co_await context.service.GetOutcome(build.builder_id);
+  const bool is_removed =
+      removal.IsOk() && outcome.IsOk() && *outcome == TransactionOutcome::kInProgress;
+  co_return is_removed ? status : MakeContinuingBuildError(status);
+}
+
+// The removal of a deadlocked build would redefine its tables, and so abort the survivor too.
+Task<Status> LockOutWriters(const std::set<ObjectId>& table_ids, const DdlContext& context,
+                            Transaction& transaction) {
+  return LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context,
+                    /*has_deadlock_priority=*/true);
+}
+
+// Returns whether this coordinator has taken the build over from `old_builder_id`, and completed
+// it.
+Task<Result<bool>> ResumeBuild(TransactionService& service, EventLoop& loop, CatalogPointer catalog,
+                               ObjectId index_id, TransactionId old_builder_id) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Transaction> builder, co_await service.Begin());
+  BackgroundBuildContext background(service, *builder, catalog);
+  DdlContext& context = background.Get();
+  context.loop = &loop;
+  const TableDefinition& table = *catalog->FindRelation(index_id).table;
+  std::set<ObjectId> table_ids = {table.id};
+  if (table.parent_id != 0) table_ids.insert(table.parent_id);
+  for (const TableDefinition& partition : table.partitions) table_ids.insert(partition.id);
+  // The holder is usually another coordinator that has resumed the build.
+  context.lock_timeout = std::chrono::seconds(1);
+  const Status lock =
+      co_await LockTables(table_ids, GlobalLockMode::kShareUpdateExclusive, *builder, context);
+  if (!lock.IsOk()) co_return false;
+  context.lock_timeout = {};
+  PublishedBuild build{builder->GetId(),
+                       std::bind_front(LockOutWriters, table_ids, std::cref(context)),
+                       /*is_resumable=*/true};
+  StepRunner runner(service, catalog);
+  CO_RETURN_IF_ERROR(
+      co_await runner.Run(kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& current) {
+        return transaction.RunComputation(
+            AdoptBuild(current, index_id, old_builder_id, build.builder_id, build.progress));
+      }));
+  if (!build.progress) co_return false;
+  CO_RETURN_IF_ERROR(co_await CompleteBuild(context, std::move(build), Status()));
+  co_return true;
 }
 
 Task<Status> BeginBuilder(TransactionService& service, std::unique_ptr<Transaction>& builder) {
@@ -206,37 +347,52 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
     }
   }
 
-  const TransactionId builder_id = builder->GetId();
-  runner.lock_tables = [&](Transaction& transaction) {
-    // The removal of a deadlocked build would redefine its tables, and so abort the survivor too.
-    return LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context,
-                      /*has_deadlock_priority=*/true);
-  };
+  PublishedBuild build{
+      builder->GetId(), std::bind_front(LockOutWriters, table_ids, std::cref(context)),
+      std::holds_alternative<ast::CreateIndex>(statement.node) && GetActiveClusterVersion() >= 6};
+  runner.lock_tables = build.lock_tables;
   Status status = co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
-    return PublishBuild(statement, context, builder_id, catalog, result);
+    return PublishBuild(statement, context, build.builder_id, catalog, result);
   });
-  if (status.IsOk()) {
-    // The whole validation is interruptible, so its steps need not be.
-    StepRunner locking_runner(context.service, context.catalog);
-    locking_runner.lock_tables = runner.lock_tables;
-    status = co_await context.run_interruptibly(
-        ValidateBuild(context, builder_id, std::move(locking_runner)));
-  }
-  if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
-    // Whatever the outcome of that step, the statement has no effect.
-    co_return MakeError(sql_state::kCannotConnectNow,
-                        "the online build was abandoned because the manager did not answer");
-  }
-  if (status.IsOk()) status = co_await FinishBuild(runner, builder_id, true);
-  if (!status.IsOk() && !status.HasCode(sql_state::kTransactionResolutionUnknown)) {
-    // The client must not see the error while the definitions still refuse rows.
-    Status removal = co_await FinishBuild({context.service, context.catalog}, builder_id, false);
-    while (removal.HasCode(sql_state::kSerializationFailure)) {
-      removal = co_await FinishBuild({context.service, context.catalog, context.run_interruptibly},
-                                     builder_id, false);
+  co_return co_await CompleteBuild(context, std::move(build), std::move(status));
+}
+
+bool DropsResumedBuild(const ast::Ddl& statement, const DdlContext& context) {
+  const auto* drop = std::get_if<ast::Drop>(&statement.node);
+  if (drop == nullptr || drop->kind != ast::ObjectKind::kIndex || drop->names.size() != 1)
+    return false;
+  const Result<Relation> relation =
+      LookUpRelation(*context.catalog, context.access, drop->names[0]);
+  return relation.IsOk() && relation->index != nullptr && relation->index->build_progress &&
+         relation->index->build_progress->is_resumed;
+}
+
+Task<Status> DropResumedBuild(const ast::Ddl& statement, const DdlContext& context,
+                              DdlResult& result) {
+  StepRunner runner(context.service, context.catalog, context.run_interruptibly);
+  co_return co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
+    return PublishBuild(statement, context, kInvalidTransactionId, catalog, result);
+  });
+}
+
+Task<> ResumeAbandonedBuilds(TransactionService& service, EventLoop& loop,
+                             CatalogPointer cached_catalog) {
+  for (const TableDefinition* table : cached_catalog->ListTablesWithBuilds()) {
+    for (const IndexDefinition& index : table->indexes) {
+      if (!index.build_progress || IsStandby(*service.GetCachedCatalog())) continue;
+      const Result<TransactionOutcome> outcome = co_await service.GetOutcome(index.builder_id);
+      if (!outcome.IsOk() || *outcome == TransactionOutcome::kInProgress) continue;
+      const Result<bool> is_completed =
+          co_await ResumeBuild(service, loop, cached_catalog, index.id, index.builder_id);
+      if (!is_completed.IsOk()) {
+        const Error& error = is_completed.GetStatus().GetError();
+        LogWarning("could not complete a resumed index build: name={:?} error={:?}", index.name,
+                   error.message);
+      } else if (*is_completed) {
+        LogInfo("completed a resumed index build: name={:?}", index.name);
+      }
     }
   }
-  co_return status;
 }
 
 Task<Status> RemoveAbandonedBuilds(TransactionService& service, CatalogPointer cached_catalog) {
@@ -245,6 +401,11 @@ Task<Status> RemoveAbandonedBuilds(TransactionService& service, CatalogPointer c
     VisitMembers(*table, [&](const auto& member) { builder_ids.insert(member.builder_id); });
   }
   builder_ids.erase(kInvalidTransactionId);
+  for (const TableDefinition* table : cached_catalog->ListTablesWithBuilds()) {
+    for (const IndexDefinition& index : table->indexes) {
+      if (index.build_progress) builder_ids.erase(index.builder_id);
+    }
+  }
   for (const TransactionId builder_id : builder_ids) {
     CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome, co_await service.GetOutcome(builder_id));
     if (outcome == TransactionOutcome::kInProgress) continue;

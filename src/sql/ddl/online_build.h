@@ -13,4 +13,11 @@ bool CanRunOnline(const ast::Ddl& statement);
 // 08007 if that is unknown, and any other error only if it never will.
 Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result);
 
+// Whether `statement` drops only an index whose build a coordinator has resumed. That build holds
+// its table's lock, and has no session that could be canceled.
+bool DropsResumedBuild(const ast::Ddl& statement, const DdlContext& context);
+// Runs such a statement without that lock, in a transaction of its own.
+Task<Status> DropResumedBuild(const ast::Ddl& statement, const DdlContext& context,
+                              DdlResult& result);
+
 }  // namespace snapshard::sql

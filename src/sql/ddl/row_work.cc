@@ -138,23 +138,42 @@ RowWork PlanDomainCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_i
 
 }  // namespace
 
-std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                                    ObjectId member_id, int earlier_pass_count) {
+std::vector<RowWork> PlanIndexChecks(const std::shared_ptr<const Catalog>& catalog,
+                                     ObjectId table_id, ObjectId index_id) {
+  const IndexDefinition& index = *catalog->Find<TableDefinition>(table_id)->FindIndex(index_id);
+  std::vector<RowWork> steps;
+  if (index.is_deferrable) steps.push_back(PlanDuplicateSearch(catalog, table_id, index));
+  for (const ExpressionPtr& check : index.domain_checks)
+    steps.push_back(PlanDomainCheck(catalog, table_id, check));
+  return steps;
+}
+
+RowWork PlanIndexFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, ObjectId index_id,
+                      std::optional<RowKeyRange> range, int earlier_pass_count) {
   // By then few entries are left, so a wait blocks few writers. Those that keep rolling back would
   // otherwise keep an entry from every pass.
   constexpr int kMaxSkippingPassCount = 4;
   const bool waits_for_writers = earlier_pass_count >= kMaxSkippingPassCount;
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
-  const TableDefinition& table = *scan.table;
+  AddParent(work.statement.root, BuildIndex{scan, index_id, waits_for_writers, std::move(range)});
+  return work;
+}
+
+std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                                    ObjectId member_id) {
   std::vector<RowWork> steps;
-  if (const IndexDefinition* index = table.FindIndex(member_id)) {
-    if (index->is_deferrable) steps.push_back(PlanDuplicateSearch(work.catalog, table_id, *index));
-    for (const ExpressionPtr& check : index->domain_checks)
-      steps.push_back(PlanDomainCheck(work.catalog, table_id, check));
-    AddParent(work.statement.root, BuildIndex{scan, member_id, waits_for_writers});
-  } else if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
-             check != table.checks.end()) {
+  if (catalog->Find<TableDefinition>(table_id)->FindIndex(member_id) != nullptr) {
+    steps = PlanIndexChecks(catalog, table_id, member_id);
+    steps.push_back(PlanIndexFill(std::move(catalog), table_id, member_id, /*range=*/std::nullopt,
+                                  /*earlier_pass_count=*/0));
+    return steps;
+  }
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  const TableDefinition& table = *scan.table;
+  if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
+      check != table.checks.end()) {
     PlanCheck(scan, *check, work);
   } else {
     const auto key = std::ranges::find(table.foreign_keys, member_id, &ForeignKeyDefinition::id);

@@ -19,14 +19,21 @@ struct RowWork {
   // The tables whose concurrent writers would invalidate the work, unless they enforce it.
   std::vector<ObjectId> scanned_table_ids;
   bool is_user_query = false;  // It reads as any query of the transaction does.
+  size_t memory_budget_divisor = 1;
   std::string owner;  // If it is set, the work runs as this role, and cannot change the session.
 };
 
 // Builds the index `member_id` of the table, or searches for a row that violates the check or the
-// foreign key with that ID. A deferrable unique constraint needs both. `earlier_pass_count` is that
-// of an online build of this member.
+// foreign key with that ID.
 std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                                    ObjectId member_id, int earlier_pass_count = 0);
+                                    ObjectId member_id);
+
+// The two parts of that for an index. The first checks its domains and its deferrable constraint.
+std::vector<RowWork> PlanIndexChecks(const std::shared_ptr<const Catalog>& catalog,
+                                     ObjectId table_id, ObjectId index_id);
+// `earlier_pass_count` is that of an online build over this range.
+RowWork PlanIndexFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, ObjectId index_id,
+                      std::optional<RowKeyRange> range, int earlier_pass_count);
 
 // Fails on the first row that violates a constraint of a column's domain.
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,

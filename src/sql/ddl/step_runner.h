@@ -36,21 +36,7 @@ class StepRunner {
     }
   }
 
-  // Follows each pass of an online build that has skipped rows, of which there have been
-  // `pass_count`. An idle writer can hold their entries, so from the third on, this waits for the
-  // running writers by taking the locks of `lock_tables`.
-  Task<Status> WaitForNextPass(int pass_count, int max_attempt_count) {
-    if (pass_count < kMaxConsecutivePassCount) co_return Status();
-    co_return co_await Run(max_attempt_count, SkipStep);
-  }
-
  private:
-  static constexpr int kMaxConsecutivePassCount = 3;
-
-  static Task<Status> SkipStep(Transaction& /*transaction*/, CatalogPointer& /*catalog*/) {
-    co_return Status();
-  }
-
   Task<Status> RunAttempt(std::unique_ptr<Transaction>& transaction, Step step) {
     if (transaction == nullptr) {
       CO_ASSIGN_OR_RETURN(transaction, co_await service_.Begin());

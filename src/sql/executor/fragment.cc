@@ -126,6 +126,7 @@ class PlanExecution final : public FragmentExecution {
       }
       if (decoder.HasFailed()) return MakeArgumentsError();
       remaining_arguments_ = decoder.GetRemainingBytes();
+      state_.repeated_root = remaining_arguments_.empty() ? nullptr : &plan_.root;
     }
     if (run_count_++ == kRunCountBeforeMemoization) {
       OperatorPtr memoizer = TryCreateMemoizingOperator(

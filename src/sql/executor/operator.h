@@ -82,6 +82,9 @@ class ExecutionState {
   // Exactly one of these is set.
   ShardAccess* shard = nullptr;
   CoordinatorState* coordinator = nullptr;
+  // The root of a batched fragment while further runs follow, or null. Its operator is kept if its
+  // Restart() succeeds.
+  const PhysicalNode* repeated_root = nullptr;
   // Of the scans that are repeated. Never iterated.
   std::map<const physical::Scan*, RangeReader> range_readers;
 

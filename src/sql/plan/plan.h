@@ -276,7 +276,8 @@ struct Delete {
 struct BuildIndex {
   TableReference target;
   ObjectId index_id = 0;
-  bool waits_for_writers = false;  // As in physical::WriteEntry.
+  bool waits_for_writers = false;    // As in physical::WriteEntry.
+  std::optional<RowKeyRange> range;  // Of the rows. Nothing for all.
 };
 
 // Nodes with two children.

@@ -7,6 +7,7 @@
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/on_demand_locks.h"
 #include "sql/planner/row_changes.h"
+#include "sql/planner/scan_splitting.h"
 #include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
@@ -629,6 +630,12 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
   const RowImage row = RequestTargetRow(builder, operation.target, columns);
   for (const ColumnPosition position : positions) columns.insert(row.columns[position]);
   Subplan plan = builder.Build(node.children[0], {.columns = columns});
+  if (operation.range) {
+    auto& scan = std::get<physical::Scan>(plan.node.operation);
+    CHECK(ReadsWholeTable(scan));
+    scan.task_range = {MakeConstant(Value::FromString(operation.range->begin), TypeId::kBytea),
+                       MakeConstant(Value::FromString(operation.range->end), TypeId::kBytea)};
+  }
   if (index.predicate) builder.AddFilter(plan, {BindToColumns(index.predicate, row.columns)});
   if (table.IsReplicated() && plan.IsAvailableEverywhere())
     builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});

@@ -297,6 +297,25 @@ RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts
   return scan_count == 1 && !GroupsWholeTable(statement) ? RowCounts() : selected;
 }
 
+Result<std::shared_ptr<const ExecutablePlan>> PlanKeySample(const TableDefinition& table,
+                                                            uint32_t range_count,
+                                                            const Catalog& catalog) {
+  BoundStatement statement;
+  StatementAnalysis analysis(statement);
+  PlanBuilder builder(analysis, catalog);
+  physical::SampleKeys sample{.storage_id = table.storage_id, .range_count = range_count};
+  if (table.IsPartitioned())
+    sample.partitions = PartitionScan{.partitions = ListPartitionStorage(table, nullptr)};
+  Subplan keys = builder.MakeLeaf(std::move(sample), {builder.AddColumn("key", TypeId::kBytea)},
+                                  Site::kDataNodes);
+  builder.SetRoute(keys, {table.IsReplicated() ? RouteKind::kAnyReplica : RouteKind::kAllGroups});
+  builder.Gather(keys);
+  RETURN_IF_ERROR(builder.GetStatus());
+  ExecutablePlan& plan = builder.GetPlan();
+  plan.root = std::move(keys.node);
+  return std::make_shared<const ExecutablePlan>(std::move(plan));
+}
+
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,
                                                                bool is_removal,
                                                                const Catalog& catalog) {

@@ -31,6 +31,12 @@ std::vector<ScannedTable> ListScannedTables(BoundStatement& statement, const Cat
 // missing one. A statement with one table scan depends on it only if it aggregates the whole table.
 RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts);
 
+// The plan yields, for each group, fewer than `range_count` keys that divide its rows of `table`
+// into similar ranges. They have no StorageId.
+Result<std::shared_ptr<const ExecutablePlan>> PlanKeySample(const TableDefinition& table,
+                                                            uint32_t range_count,
+                                                            const Catalog& catalog);
+
 // Plans a check of `key` that was deferred. The execution's RowSource yields its input rows.
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,
                                                                bool is_removal,

@@ -362,7 +362,8 @@ class UtilityRunner {
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              portal_.prepared->statement->GetVariableNames(),
-             std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
+             std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop())),
+             session_.variables.GetValues().min_parallel_row_count, &session_.host.GetLoop()}));
     // An online build has its own transactions, which have ended.
     if (is_only_statement) CO_RETURN_IF_ERROR(co_await WaitForLockReleases());
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||

@@ -154,6 +154,28 @@ Task<Result<Rows>> ReadShardRows(SessionState& session) {
   co_return rows;
 }
 
+Task<Result<Rows>> ReadIndexBuilds(SessionState& session) {
+  const sql::Catalog& catalog = session.GetCatalog();
+  Rows rows;
+  for (const sql::TableDefinition* table : catalog.ListTablesWithBuilds()) {
+    for (const sql::IndexDefinition& index : table->indexes) {
+      if (index.state != sql::BuildState::kBuilding || index.parent_id != 0) continue;
+      const std::optional<sql::BuildProgress>& progress = index.build_progress;
+      const auto format_name = [&](ObjectId id) {
+        return Value::FromString(
+            sql::FormatRelationName(catalog, session.GetAccessContext(), catalog.FindRelation(id)));
+      };
+      rows.push_back(
+          {format_name(table->id), format_name(index.id),
+           progress ? Value::FromInteger(progress->range_count) : Value(),
+           Value::FromInteger(
+               progress ? progress->range_count - std::ssize(progress->pending_ranges) : 0),
+           Value::FromBool(progress && progress->is_resumed)});
+    }
+  }
+  co_return rows;
+}
+
 Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
   const sql::Catalog& catalog = session.GetCatalog();
   // The statements include the roles' password verifiers.
@@ -236,6 +258,14 @@ std::vector<SystemView> DefineOperatorViews() {
         {"backup_target", TypeId::kText},
         {"violation_query", TypeId::kText}},
        ReadBackupSteps},
+      {12230,
+       "snapshard_index_builds",
+       {table,
+        {"index_name", TypeId::kText},
+        {"range_count", TypeId::kInt4},
+        {"finished_range_count", TypeId::kInt4},
+        {"is_resumed", TypeId::kBool}},
+       ReadIndexBuilds},
       DefineHotKeyView(),
       DefineBucketLoadView(),
   };
