@@ -47,6 +47,10 @@ class IncrementingAccess final : public ShardAccess, private IncrementAccess {
                                               BucketId bucket) override {
     return access_.TryInsert(key, value, bucket);
   }
+  Task<Result<std::optional<bool>>> ProbeUniqueKey(std::string_view key,
+                                                   LockWaitPolicy policy) override {
+    return access_.ProbeUniqueKey(key, policy);
+  }
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override;
   Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {

@@ -50,6 +50,13 @@ Task<Result<bool>> ProvisionalAccess::Insert(std::string_view key, std::string_v
   co_return true;
 }
 
+Task<Result<std::optional<bool>>> ProvisionalAccess::ProbeUniqueKey(std::string_view key,
+                                                                    LockWaitPolicy policy) {
+  CO_ASSIGN_OR_RETURN(const auto has_row, co_await access_.ProbeUniqueKey(key, policy));
+  if (has_row != false) co_return MakeSnapshotRequiredError();
+  co_return has_row;
+}
+
 Status ProvisionalAccess::CheckResult() const {
   return unlocked_key_ ? MakeSnapshotRequiredError() : Status();
 }

@@ -23,6 +23,8 @@ class ProvisionalAccess final : public ShardAccess {
   void UndoLock(std::string_view key, LockMode mode) override { access_.UndoLock(key, mode); }
   Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
                             RowChange change) override;
+  Task<Result<std::optional<bool>>> ProbeUniqueKey(std::string_view key,
+                                                   LockWaitPolicy policy) override;
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override {
     return access_.Write(key, value, bucket, change);

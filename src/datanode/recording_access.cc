@@ -60,4 +60,12 @@ Task<Result<bool>> RecordingAccess::Insert(std::string_view key, std::string_vie
   co_return is_inserted;
 }
 
+Task<Result<std::optional<bool>>> RecordingAccess::ProbeUniqueKey(std::string_view key,
+                                                                  LockWaitPolicy policy) {
+  CO_ASSIGN_OR_RETURN(const auto has_row, co_await access_.ProbeUniqueKey(key, policy));
+  // A later insertion of this key would fail on the caller's own entry.
+  if (has_row != false) recorder_.RecordKey(key);
+  co_return has_row;
+}
+
 }  // namespace snapshard::datanode

@@ -60,6 +60,8 @@ class RecordingAccess final : public ShardAccess {
   }
   Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
                             RowChange change) override;
+  Task<Result<std::optional<bool>>> ProbeUniqueKey(std::string_view key,
+                                                   LockWaitPolicy policy) override;
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override {
     recorder_.RecordAccess(KeyAccess::Kind::kWrite, key);

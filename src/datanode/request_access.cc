@@ -470,6 +470,26 @@ Task<Result<std::optional<bool>>> RequestAccess::TryInsert(std::string_view key,
   co_return is_skipped ? std::nullopt : std::optional(is_inserted);
 }
 
+Task<Result<std::optional<bool>>> RequestAccess::ProbeUniqueKey(std::string_view key,
+                                                                LockWaitPolicy policy) {
+  CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
+  const LocalTransaction& transaction = *request_.GetTransaction();
+  if (transaction.spills != nullptr && transaction.spills->Contains(key))
+    co_return std::optional(true);
+  std::string buffer;
+  CO_ASSIGN_OR_RETURN(const auto newest,
+                      co_await LockNewest(key, LockMode::kKeyShare, policy, buffer));
+  if (!newest) co_return std::optional<bool>();
+  const bool is_newer = IsNewerThanSnapshot(*newest, LockMode::kKeyShare);
+  if (is_newer && (!newest->value || request_.GetMessage().locks_first))
+    CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
+  requester_.ReleaseNewLock();
+  if (!newest->value) co_return std::optional(false);
+  request_.GetReadTracker().RecordUnlockedRead();
+  if (is_newer) request_.RecordNewerDuplicate(key);
+  co_return std::optional(true);
+}
+
 Task<Result<bool>> RequestAccess::InsertRow(std::string_view key, std::string_view value,
                                             BucketId bucket, RowChange change, bool* is_skipped) {
   if (!request_.GetBuckets()[bucket]) co_return MakeForeignBucketError(bucket, request_.GetGroup());

@@ -39,6 +39,8 @@ class RequestAccess final : public ShardAccess {
   Task<Result<std::optional<bool>>> TryInsert(std::string_view key, std::string_view value,
                                               BucketId bucket) override;
   Task<Result<std::vector<bool>>> InsertUnusedKeys(std::span<const BulkRow> rows) override;
+  Task<Result<std::optional<bool>>> ProbeUniqueKey(std::string_view key,
+                                                   LockWaitPolicy policy) override;
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override {
     return BufferWrite({.key = key, .value = value, .bucket = bucket, .change = change});

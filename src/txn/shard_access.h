@@ -116,6 +116,13 @@ class ShardAccess {
     CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await Insert(key, value, bucket, {}));
     co_return std::optional(is_inserted);
   }
+  // Returns whether Insert() would find a row, and fails where that would. It writes nothing and
+  // keeps no lock. Under LockWaitPolicy::kSkip, it returns nothing instead of waiting.
+  virtual Task<Result<std::optional<bool>>> ProbeUniqueKey(std::string_view key,
+                                                           LockWaitPolicy /*policy*/) {
+    CO_ASSIGN_OR_RETURN(const LockedRow row, co_await ProbeRow(key));
+    co_return std::optional(row.value.has_value());
+  }
   // As TryInsert() for those of `rows` whose keys no transaction has used, at a fraction of its
   // cost. Returns for each row whether it is inserted now, or was already committed with this
   // value. It may leave any row to the caller. Requires: the keys ascend, and are distinct.

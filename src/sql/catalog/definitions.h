@@ -203,6 +203,10 @@ struct IndexDefinition {
 
   std::optional<BuildProgress> build_progress;  // Only with a `builder_id`.
 
+  // Derived, in a partition's copy of a unique key without the partition column: the storage of
+  // that key in each other partition.
+  std::vector<StorageId> peer_storage_ids;
+
   bool HasEntries() const { return operator_classes.empty(); }
 
   // A key and the predicate as a query has them: with the current constraints of each domain.
@@ -218,7 +222,8 @@ struct IndexDefinition {
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
                          query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method,
-                         operator_classes, AddedIn<6>(collations), AddedIn<6>(build_progress))
+                         operator_classes, AddedIn<6>(collations), AddedIn<6>(build_progress),
+                         AddedIn<6>(peer_storage_ids))
 };
 
 struct CheckDefinition {

@@ -70,6 +70,11 @@ bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right) {
          (right.upper.IsNull() || CanSatisfy(left, Comparison::kLess, right.upper));
 }
 
+bool SpansPartitions(const TableDefinition& table, const IndexDefinition& index) {
+  return table.IsPartitioned() && (index.is_unique || index.is_deferrable) &&
+         std::ranges::count(index.keys, table.partition_column, &IndexKey::GetColumn) == 0;
+}
+
 ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const PartitionBound& bound) {
   const Type type = parent.columns[*parent.partition_column].type;
   const ExpressionPtr column = MakeColumn(*parent.partition_column, type);

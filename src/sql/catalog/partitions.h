@@ -48,6 +48,9 @@ const Partition* FindPartition(const std::vector<Partition>& partitions, const V
   return default_partition;
 }
 
+// Whether `table` is partitioned, and one key of its unique `index` could be in several partitions.
+bool SpansPartitions(const TableDefinition& table, const IndexDefinition& index);
+
 // Holds for the rows of the partition of `parent` with that bound.
 ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const PartitionBound& bound);
 // Yields get_attribute(partition), of `type`, for the partition of the partition column's `value`.

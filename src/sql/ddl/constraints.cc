@@ -10,6 +10,7 @@
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
@@ -586,6 +587,11 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
                    ResolveColumns(parent, constraint.referenced_columns, kDescription));
   ASSIGN_OR_RETURN(const IndexDefinition* index,
                    FindReferencedIndex(parent, key.referenced_columns));
+  if (SpansPartitions(parent, *index)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(a foreign key cannot reference "{}", which omits the partition column)",
+                     index->name);
+  }
   key.referenced_index_id = index->id;
   if (key.referenced_columns.empty()) key.referenced_columns = GetKeyColumns(*index);
   if (key.columns.size() != key.referenced_columns.size()) {

@@ -1,5 +1,6 @@
 // What a partition inherits from its partitioned table.
 
+#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/partitions.h"
@@ -64,6 +65,57 @@ void ReleaseAdoptedMembers(const std::vector<Member>& old_originals,
         std::ranges::count(originals, member.parent_id, &Member::id) == 0)
       member.parent_id = 0;
   }
+}
+
+// Requires: SpansPartitions(parent, index).
+Status CheckSpanningKey(const TableDefinition& parent, const IndexDefinition& index) {
+  // Each insertion searches all partitions, and each partition's definition lists the others.
+  constexpr size_t kMaxPartitionCount = 128;
+  if (index.is_deferrable || index.constraint == IndexConstraint::kPrimaryKey) {
+    Error error = MakeError(
+        sql_state::kFeatureNotSupported,
+        R"(a primary or deferrable key of partitioned table "{}" must include its partition column)",
+        parent.name);
+    error.hint = "A UNIQUE constraint that is not deferrable may omit it.";
+    return error;
+  }
+  if (GetActiveClusterVersion() < 6) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(unique constraint on partitioned table "{}" must include its partition )"
+                     "column before cluster version 6",
+                     parent.name);
+  }
+  if (parent.partitions.size() <= kMaxPartitionCount) return {};
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   R"(table "{}" can have at most {} partitions, because its unique key "{}" )"
+                   "omits the partition column",
+                   parent.name, kMaxPartitionCount, index.name);
+}
+
+// Derives the `peer_storage_ids` of `partition`, an element of `parent.partitions`. Returns whether
+// they have changed.
+bool UpdatePeerStorage(const TableDefinition& parent, TableDefinition& partition) {
+  bool is_changed = false;
+  for (IndexDefinition& index : partition.indexes) {
+    const IndexDefinition* original =
+        index.parent_id == 0 ? nullptr : parent.FindIndex(index.parent_id);
+    std::vector<StorageId> ids;
+    if (original != nullptr && SpansPartitions(parent, *original) &&
+        CheckSpanningKey(parent, *original).IsOk()) {
+      for (const TableDefinition& peer : parent.partitions) {
+        const IndexDefinition* copy = peer.FindIndex(original->id);
+        if (&peer != &partition && copy != nullptr) ids.push_back(copy->storage_id);
+      }
+    }
+    is_changed |= index.peer_storage_ids != ids;
+    index.peer_storage_ids = std::move(ids);
+  }
+  return is_changed;
+}
+
+bool HasPeerStorage(const TableDefinition& partition) {
+  return std::ranges::any_of(partition.indexes,
+                             [](const auto& index) { return !index.peer_storage_ids.empty(); });
 }
 
 bool HasDefect(const Catalog& catalog, ObjectId table_id, const PartitionDefect& defect) {
@@ -132,6 +184,9 @@ void DdlEditor::StorePartitionedTable(TableDefinition parent) {
     copy = std::move(partition);
   }
   StoreUnchanged(parent.id, parent);
+  if (std::ranges::any_of(parent.indexes, std::bind_front(SpansPartitions, std::cref(parent))) ||
+      std::ranges::any_of(parent.partitions, HasPeerStorage))
+    outdated_parent_ids_.insert(parent.id);
 }
 
 void DdlEditor::UpdatePartitionCopies() {
@@ -139,6 +194,9 @@ void DdlEditor::UpdatePartitionCopies() {
     if (catalog_->Find<TableDefinition>(id) == nullptr) continue;
     TableDefinition parent = CopyTable(id);
     for (TableDefinition& copy : parent.partitions) copy = CopyTable(copy.id);
+    for (TableDefinition& copy : parent.partitions) {
+      if (UpdatePeerStorage(parent, copy)) StoreUnchanged(copy.id, copy);
+    }
     StoreUnchanged(id, std::move(parent));
   }
 }
@@ -295,12 +353,7 @@ Status DdlEditor::CheckPartitionedTables(const Catalog& old_catalog) const {
     if (parent == nullptr) continue;
     RETURN_IF_ERROR(inheritance_status_);
     for (const IndexDefinition& index : parent->indexes) {
-      if ((index.is_unique || index.is_deferrable) &&
-          std::ranges::count(index.keys, parent->partition_column, &IndexKey::GetColumn) == 0)
-        return MakeError(
-            sql_state::kFeatureNotSupported,
-            R"(unique constraint on partitioned table "{}" must include its partition column)",
-            parent->name);
+      if (SpansPartitions(*parent, index)) RETURN_IF_ERROR(CheckSpanningKey(*parent, index));
     }
     for (const TableDefinition& partition : parent->partitions) {
       for (const PartitionDefect& defect : ListPartitionDefects(*parent, partition)) {

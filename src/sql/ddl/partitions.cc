@@ -308,8 +308,10 @@ Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id,
   StorePartitionedTable(parent);
   if (auto partition = CopyTable(table_id); CopyKeyComments(*standalone_table, partition))
     StoreTable(std::move(partition));
-  for (const IndexDefinition& index : catalog_->Find<TableDefinition>(table_id)->indexes) {
-    if (standalone_table->FindIndex(index.id) == nullptr) AddValidation(table_id, index.id);
+  UpdatePartitionCopies();
+  for (const IndexDefinition& index : CopyTable(table_id).indexes) {
+    if (standalone_table->FindIndex(index.id) == nullptr || !index.peer_storage_ids.empty())
+      AddValidation(table_id, index.id);
   }
   for (const ForeignKeyDefinition& key : parent.foreign_keys) {
     if (!has_key(*standalone_table, key)) AddValidation(table_id, key.id);
@@ -327,7 +329,10 @@ void DdlEditor::DetachPartitions(ObjectId parent_id, const std::set<ObjectId>& i
                   [&](const auto& key) { return key.referenced_table_id != id; });
     std::erase_if(table.foreign_keys, [&](const auto& key) { return !table.OwnsKey(key); });
     std::erase_if(table.triggers, [](const auto& trigger) { return trigger.parent_id != 0; });
-    for (IndexDefinition& index : table.indexes) index.parent_id = 0;
+    for (IndexDefinition& index : table.indexes) {
+      index.parent_id = 0;
+      index.peer_storage_ids.clear();
+    }
     for (CheckDefinition& check : table.checks) check.parent_id = 0;
     StoreUnchanged(id, table);
   }

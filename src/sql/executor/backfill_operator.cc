@@ -66,11 +66,16 @@ class BackfillOperator final : public NodeOperator<physical::WriteEntry> {
     CO_ASSIGN_OR_RETURN(const std::vector<bool> is_done,
                         co_await state_.shard->InsertUnusedKeys(bulk_rows_));
     for (const PendingEntry& pending : entries_) {
-      if (pending.bulk_index && is_done[*pending.bulk_index]) continue;
+      const bool has_entry = pending.bulk_index && is_done[*pending.bulk_index];
+      const IndexDefinition& index = GetIndex(*pending.table);
+      if (has_entry && index.peer_storage_ids.empty()) continue;
       AssignColumns(pending.input);
-      const EntryWriter writer(*pending.table, GetIndex(*pending.table), state_);
-      CO_RETURN_IF_ERROR(co_await writer.Backfill(pending.entry, row_, /*is_online=*/true,
-                                                  operation_.waits_for_writers));
+      const EntryWriter writer(*pending.table, index, state_);
+      Task<Status> task = has_entry
+                              ? writer.CheckBackfilledPeers(pending.entry, row_, /*is_online=*/true)
+                              : writer.Backfill(pending.entry, row_, /*is_online=*/true,
+                                                operation_.waits_for_writers);
+      CO_RETURN_IF_ERROR(co_await task);
     }
     co_return {};
   }

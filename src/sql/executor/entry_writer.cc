@@ -13,7 +13,12 @@ Task<Status> EntryWriter::Insert(const IndexEntry& entry, RowView row) const {
   CO_RETURN_IF_ERROR(index_.CheckAcceptsKeys());
   CO_ASSIGN_OR_RETURN(const bool is_inserted,
                       co_await shard_.Insert(entry.key, entry.value, entry.bucket, {}));
-  if (is_inserted) co_return {};
+  if (is_inserted && (!entry.is_unique || index_.peer_storage_ids.empty())) co_return {};
+  if (is_inserted) {
+    // The search follows the insertion, so of two writers of one key, at least one finds the other.
+    CO_ASSIGN_OR_RETURN(const auto has_row, co_await ProbePeers(entry, LockWaitPolicy::kWait));
+    if (has_row == false) co_return {};
+  }
   if (entry.is_unique) co_return table_.MakeDuplicateError(index_, row, false, state_.context);
   // The entry belongs to the row that had this row key before the current command. Its deletion
   // is in a later batch, and skips the entry once it is written here.
@@ -33,8 +38,44 @@ Task<Status> EntryWriter::Delete(const IndexEntry& entry) const {
   co_return shard_.Write(entry.key, std::nullopt, entry.bucket, {});
 }
 
+Task<Result<std::optional<bool>>> EntryWriter::ProbePeers(const IndexEntry& entry,
+                                                          LockWaitPolicy policy) const {
+  for (std::string key = entry.key; const StorageId id : index_.peer_storage_ids) {
+    ReplaceStorageId(id, key);
+    CO_ASSIGN_OR_RETURN(const auto has_row, co_await shard_.ProbeUniqueKey(key, policy));
+    if (has_row != false) co_return has_row;
+  }
+  co_return std::optional(false);
+}
+
 Task<Status> EntryWriter::Backfill(const IndexEntry& entry, RowView row, bool is_online,
                                    bool waits_for_writers) const {
+  CO_RETURN_IF_ERROR(co_await BackfillOwnEntry(entry, row, is_online, waits_for_writers));
+  if (index_.peer_storage_ids.empty()) co_return {};
+  co_return co_await CheckBackfilledPeers(entry, row, is_online);
+}
+
+Task<Status> EntryWriter::CheckBackfilledPeers(const IndexEntry& entry, RowView row,
+                                               bool is_online) const {
+  if (!entry.is_unique) co_return {};
+  const auto has_row =
+      co_await ProbePeers(entry, is_online ? LockWaitPolicy::kSkip : LockWaitPolicy::kWait);
+  if (has_row.IsOk() && *has_row == false) co_return {};
+  if (!has_row.IsOk() &&
+      !(is_online && has_row.GetStatus().HasCode(sql_state::kSerializationFailure)))
+    co_return has_row.GetStatus();
+  if (has_row.IsOk() && *has_row == true) {
+    // The other entry can be that of this row, if a writer has moved it since the snapshot.
+    const Result<LockedRow> own = co_await LockEntry(entry, LockWaitPolicy::kSkip);
+    if (!is_online || (own.IsOk() && own->value && HaveSameRowKey(*own->value, entry.value)))
+      co_return table_.MakeDuplicateError(index_, row, true, state_.context);
+  }
+  ++state_.affected_row_count;
+  co_return {};
+}
+
+Task<Status> EntryWriter::BackfillOwnEntry(const IndexEntry& entry, RowView row, bool is_online,
+                                           bool waits_for_writers) const {
   if (is_online && (index_.is_unique || waits_for_writers)) {
     // An entry in the snapshot is maintained by the writers, whatever they have done since.
     CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));

@@ -16,8 +16,16 @@ class EntryWriter {
   // with `waits_for_writers`. It counts the rows that it leaves to the next pass.
   Task<Status> Backfill(const IndexEntry& entry, RowView row, bool is_online,
                         bool waits_for_writers) const;
+  // The last part of that, for an entry that exists. Fails if another partition has its key.
+  Task<Status> CheckBackfilledPeers(const IndexEntry& entry, RowView row, bool is_online) const;
 
  private:
+  // Returns whether another partition has the key of `entry`, or nothing if `policy` has skipped
+  // one.
+  Task<Result<std::optional<bool>>> ProbePeers(const IndexEntry& entry,
+                                               LockWaitPolicy policy) const;
+  Task<Status> BackfillOwnEntry(const IndexEntry& entry, RowView row, bool is_online,
+                                bool waits_for_writers) const;
   Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row, bool skips_locks) const;
   Task<Result<LockedRow>> LockEntry(const IndexEntry& entry, LockWaitPolicy policy) const {
     return shard_.Lock(entry.key, LockMode::kUpdate, policy);

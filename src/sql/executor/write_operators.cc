@@ -179,7 +179,11 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
     if (!entry || !entry->is_unique) co_return true;
 
-    CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(index, entry->key));
+    CO_ASSIGN_OR_RETURN(LockedRow locked, co_await LockEntry(index, entry->key));
+    // A statement on one partition cannot use the row of another, so its insertion fails instead.
+    if (!locked.value && table.IsPartitioned() && !index.peer_storage_ids.empty()) {
+      CO_ASSIGN_OR_RETURN(locked, co_await LockPeerEntry(index, entry->key));
+    }
     if (!locked.value) co_return true;
 
     const std::span<Value> owner = row.last(2);
@@ -191,6 +195,25 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
       CO_RETURN_IF_ERROR(ReadRow(bytes, owner.first(index.is_global ? 2 : 1)));
     }
     co_return true;
+  }
+
+  // As LockEntry() in the other partition that has the key, if there is one.
+  Task<Result<LockedRow>> LockPeerEntry(const IndexDefinition& index, const std::string& own_key) {
+    ShardAccess& shard = *state_.shard;
+    const bool is_probe = operation_.existing_row_mode == physical::FindConflict::kProbeMode;
+    for (std::string key = own_key; const StorageId id : index.peer_storage_ids) {
+      ReplaceStorageId(id, key);
+      if (!is_probe) {
+        CO_ASSIGN_OR_RETURN(const auto has_row,
+                            co_await shard.ProbeUniqueKey(key, LockWaitPolicy::kWait));
+        if (has_row == false) continue;
+      }
+      CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(index, key));
+      if (!locked.value) continue;
+      if (!is_probe) shard.UndoLock(own_key, LockMode::kUpdate);
+      co_return locked;
+    }
+    co_return LockedRow();
   }
 
   // Writers lock a row before its entries, so an update keeps no lock on an existing entry of a

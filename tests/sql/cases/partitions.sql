@@ -48,7 +48,7 @@ select * from other where id > 9000;
 
 -- let bound: for values from ('2026-03-31') to ('2026-04-02') ; for values from ('2026-04-01') to ('2026-05-01') ; default ; for values in ('2040-01-01') ; for values from ('2041-01-01') to ('2040-01-01') ; for values from (null) to (maxvalue)
 create table invalid partition of entries ${bound};
--- let invalid: create unique index on entries (id) ; alter table entries drop day ; alter table entries alter day type timestamp ; alter table march drop amount ; alter table march rename amount to total
+-- let invalid: alter table entries add unique (id) deferrable ; alter table entries drop day ; alter table entries alter day type timestamp ; alter table march drop amount ; alter table march rename amount to total
 -- let invalid: drop index march_amount_idx ; alter table march drop constraint entries_amount_check ; alter table march drop constraint entries_account_fkey ; alter table accounts detach partition march
 -- let invalid: alter table entries detach partition accounts ; alter table entries attach partition accounts for values from ('2050-01-01') to (maxvalue) ; alter table entries add check (amount < 100) ; create unique index on entries (day)
 -- let invalid: alter table entries add foreign key (amount) references late_amounts (amount)
