@@ -357,8 +357,11 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
   Project project;
   Project fields;
   Range range{.name = GetColumnName(*function.calls.front())};
+  std::optional<PlanNode> body;
+  const bool may_expand = function.calls.size() == 1 && !function.has_ordinality;
   for (const ast::ExpressionPointer& call : function.calls) {
-    RETURN_IF_ERROR(AddPosition(BindFromCall(scope, *call, scan, project, fields, range.columns),
+    RETURN_IF_ERROR(AddPosition(BindFromCall(scope, *call, scan, project, fields, range.columns,
+                                             may_expand ? &body : nullptr),
                                 call->position));
   }
   if (!project.columns.empty() && function.calls.size() > 1) {
@@ -382,7 +385,10 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
   range.is_scalar = returns_scalar && !function.has_ordinality;
   scope.ranges.push_back(std::move(range));
   plan = MakeSingleRow();
-  if (project.columns.empty()) {
+  if (body) {
+    plan = *std::move(body);
+    if (!fields.columns.empty()) AddParent(plan, std::move(fields));
+  } else if (project.columns.empty()) {
     AddParent(plan, std::move(scan));
     if (!fields.columns.empty()) AddParent(plan, std::move(fields));
   } else {
@@ -393,7 +399,7 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
 
 Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expression,
                                      FunctionScan& scan, Project& project, Project& fields,
-                                     NamedExpressions& columns) {
+                                     NamedExpressions& columns, std::optional<PlanNode>* body) {
   const std::string name = GetColumnName(expression);
   const auto* node = expression.GetIf<ast::FunctionCall>();
   if (node != nullptr) {
@@ -403,6 +409,10 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       ASSIGN_OR_RETURN(Expressions arguments, BindArguments(scope, *node));
       ASSIGN_OR_RETURN(RoutineCall call, ResolveRoutineCall(*node, std::move(arguments)));
       call.is_ascii_only = HasAsciiOperands(first_collation);
+      if (call.routine != nullptr && body != nullptr) {
+        ASSIGN_OR_RETURN(*body, TryExpandSetCall(scope, call, name, fields, columns));
+        if (*body) return {};
+      }
       if (call.routine != nullptr)
         return ScanRoutine(scope, std::move(call), name, scan, fields, columns);
     }

@@ -213,6 +213,7 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
   if (inlines_routines_) return InlineRoutineCall(call);
   // A stored call is printed without regard to the collation of its result's domain.
   if (call.result.is_ascii_only && !keeps_domain_casts_) collations_.push_back({Collation::Id::kC});
+  if (ExpressionPtr body = TryExpandScalarCall(call)) return body;
   ExpressionPtr value =
       ApplyCallCollation(call, MakeRoutineCall(*call.routine, call.result, std::move(call.inputs)));
   if (call.routine->returns_set) {
@@ -243,7 +244,9 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   added.columns = {result->index};
   call.result.is_ascii_only |= call.is_ascii_only;
   if (!call.result.IsRow())
-    columns.push_back({.name = name, .expression = result, .collation = GetCollation(call.result)});
+    columns.push_back({.name = GetScalarColumnName(*call.routine, name),
+                       .expression = result,
+                       .collation = GetCollation(call.result)});
   for (size_t index = 0; call.result.IsRow() && index < call.result.fields.size(); ++index) {
     const DataType& field = call.result.fields[index];
     columns.push_back(
@@ -251,12 +254,16 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
          AddProjection(scope, field.name, MakeRecordField(result, index, field.type), fields)});
     columns.back().collation = GetCollation(field);
   }
-  // The only output parameter names the column.
-  for (const RoutineParameter& parameter : call.routine->parameters) {
-    if (!call.result.IsRow() && parameter.IsOutput() && !parameter.name.empty())
-      columns.back().name = parameter.name;
-  }
   return {};
+}
+
+const std::string& StatementBinder::GetScalarColumnName(const RoutineDefinition& routine,
+                                                        const std::string& call_name) {
+  // The only output parameter names the column.
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (parameter.IsOutput() && !parameter.name.empty()) return parameter.name;
+  }
+  return call_name;
 }
 
 Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {

@@ -47,6 +47,7 @@ StatementBinder::StatementBinder(const BindContext& context)
       allows_parameters_(context.allows_parameters),
       variables_(context.variables),
       defines_table_(context.defines_table),
+      expands_functions_(context.expands_functions),
       resolver_(&statement_.parameter_types, context.settings, context.time_zone,
                 context.access.date_order, context.access.is_strict) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
@@ -76,6 +77,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
                     .view_ids = view_ids_,
                     .domain_ids = cast_domain_ids_,
                     .function_grant_ids = function_grant_ids_,
+                    .expanded_routine_ids = expanded_routine_ids_,
                     .relation_uses = relation_uses_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;

@@ -42,6 +42,7 @@ struct BindResult {
   std::vector<ObjectId> domain_ids;  // Of the domains to which it casts.
   // The schemas of the extensions' functions that it calls, and the routines that it has inlined.
   std::vector<ObjectId> function_grant_ids;
+  std::vector<ObjectId> expanded_routine_ids;  // Their bodies have replaced their calls.
   std::vector<RelationUse> relation_uses;  // Of its tables and of those views, in order of binding.
   // For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
   std::vector<size_t> output_argument_indexes;
@@ -59,6 +60,9 @@ struct BindContext {
   std::optional<TimeZone> time_zone;         // Without `settings`, fixes only timestamptz literals.
   const VariableNames* variables = nullptr;  // Set for a statement of a routine.
   bool defines_table = false;                // Set for the query of CREATE TABLE AS.
+  // The body of a simple SQL function may replace its call. The caller must then treat
+  // BindResult::expanded_routine_ids as called.
+  bool expands_functions = false;
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

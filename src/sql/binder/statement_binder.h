@@ -250,6 +250,25 @@ class StatementBinder {
                                   const Expression& array, Project& fields,
                                   NamedExpressions& columns);
 
+  // expand_function.cc
+  struct FunctionBody {
+    std::shared_ptr<const ast::Query> query;
+    VariableNames variables;
+    std::vector<Type> types;  // Of the variables.
+  };
+  std::optional<FunctionBody> LoadExpandableBody(const RoutineCall& call) const;
+  // Returns nothing unless the body is valid, and has no effect.
+  std::optional<BindResult> BindBodyAlone(const FunctionBody& body) const;
+  // Returns null if `call` must stay a call.
+  ExpressionPtr TryExpandScalarCall(const RoutineCall& call);
+  // Returns nothing in that case. `fields` and `columns` are as for ScanRoutine().
+  Result<std::optional<PlanNode>> TryExpandSetCall(Scope& scope, const RoutineCall& call,
+                                                   const std::string& name, Project& fields,
+                                                   NamedExpressions& columns);
+  // The name of the only column of a function that returns no row.
+  static const std::string& GetScalarColumnName(const RoutineDefinition& routine,
+                                                const std::string& call_name);
+
   // inline_routine.cc
   ExpressionResult InlineRoutineCall(const RoutineCall& call);
 
@@ -284,8 +303,10 @@ class StatementBinder {
   Status BindRecordFunction(Scope& scope, const ast::TableFunction& function, PlanNode& plan);
   Result<ExpressionPtr> BindRecordColumn(const ExpressionPtr& object,
                                          const ast::TableFunction::Column& column);
+  // Unless `body` is null, it can receive the body of a function in place of a call in `scan`.
   Status BindFromCall(Scope& scope, const ast::Expression& expression, FunctionScan& scan,
-                      Project& project, Project& fields, NamedExpressions& columns);
+                      Project& project, Project& fields, NamedExpressions& columns,
+                      std::optional<PlanNode>* body);
   Status ScanRelation(Scope& scope, const Relation& relation, const std::string& alias,
                       BoundQuery& output);
   // Returns null for a built-in or unknown name.
@@ -474,6 +495,11 @@ class StatementBinder {
   bool sees_routines_ = true;  // False within a view, whose calls are resolved or built in.
   std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
+  bool expands_functions_;
+  int expansion_depth_ = 0;
+  std::vector<ObjectId> expanded_routine_ids_;
+  // They stay allocated, because some maps have the addresses of their nodes as keys.
+  std::vector<std::shared_ptr<const ast::Query>> expanded_queries_;
   bool keeps_domain_casts_ = false;
   bool inlines_routines_ = false;    // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
