@@ -58,6 +58,8 @@ SELECT sum(amount) FROM entries WHERE merchant_id = 0 AND created_at BETWEEN 500
 -- narrow range
 SELECT sum(total) FROM orders WHERE placed_at BETWEEN %(1)s AND %(2)s;
 \bind [1000, 1100]
+-- count of a range
+SELECT count(*) FROM orders WHERE placed_at < :count / 10;
 -- wide range
 SELECT sum(total) FROM orders WHERE placed_at BETWEEN %(1)s AND %(2)s;
 \bind [1000, :count]
@@ -85,6 +87,9 @@ SELECT id FROM orders WHERE region = 1 ORDER BY placed_at DESC LIMIT 10;
 SELECT id FROM orders ORDER BY placed_at DESC, total LIMIT 3;
 -- page by an expression
 SELECT id FROM orders ORDER BY upper(code) LIMIT 3;
+-- page by an optional order
+SELECT id FROM orders ORDER BY CASE WHEN %(1)s = 'up' THEN placed_at END, CASE WHEN %(1)s = 'down' THEN placed_at END DESC LIMIT 3;
+\bind ["down"]
 -- page of groups
 SELECT customer_id, sum(total) FROM orders GROUP BY 1 ORDER BY 1 LIMIT 5;
 -- last page of groups

@@ -4,6 +4,7 @@
 #include "datanode/change_recorder.h"
 #include "datanode/command_handler.h"
 #include "datanode/range_cursor.h"
+#include "datanode/row_prefetch.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kRowAccessCost = 1000;   // Of a point read or a lock, for AddWork().
 constexpr size_t kEntryMemorySize = 192;  // Of a lock, or of a write besides its bytes.
 constexpr size_t kWriteCopyCount = 3;     // During a prepare: the buffer, the log and the overlay.
+constexpr size_t kMaxReadWorkerKeyCount = 128;
 constexpr std::string_view kSplitHint = "Split the change into several transactions.";
 
 using OptionalValue = std::optional<std::string_view>;
@@ -102,6 +104,17 @@ std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
   request_.GetReadTracker().RecordUnlockedRead();
   RecordRead(kUnknownBucket);
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
+}
+
+Task<> RequestAccess::PrefetchRows(std::span<const std::string_view> keys) {
+  // A large batch would delay the point reads of other requests. It goes to the scan threads, whose
+  // low priority does not suit a holder of locks.
+  const bool is_large = keys.size() > kMaxReadWorkerKeyCount;
+  if (is_large && request_.GetMessage().acquires_locks) co_return;
+  co_await request_.ResumeOnLoop();
+  co_await LoadUncachedRows(context_.environment.loop,
+                            is_large ? context_.scan_worker : context_.read_worker,
+                            context_.state.GetRowStore(), keys);
 }
 
 Task<Result<std::vector<std::string>>> RequestAccess::SampleKeys(KeyRange range,

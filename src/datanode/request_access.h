@@ -27,6 +27,7 @@ class RequestAccess final : public ShardAccess {
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<> PrefetchRows(std::span<const std::string_view> keys) override;
   Task<Result<std::vector<std::string>>> SampleKeys(KeyRange range, size_t range_count) override;
   Task<> AcquireScanThread() override;
   Task<> ReleaseScanThread() override;

@@ -9,11 +9,12 @@ namespace snapshard::datanode {
 namespace {
 
 constexpr size_t kMaxRowCount = 4096;
-constexpr size_t kMaxReplySize = size_t{2} << 20;
+constexpr size_t kMaxReplySize = size_t{1} << 20;
 constexpr size_t kMaxRowSize = size_t{32} << 10;  // Other rows represent a larger one.
-// Finding a block costs far more than reading its rows, but they can be similar.
-constexpr size_t kMinBlockRowCount = 4;
-constexpr size_t kMaxBlockCount = 256;
+// Finding a block costs far more than reading its rows, but they can be similar. The minimum still
+// finds a distribution value that has a twentieth of its group's rows.
+constexpr size_t kBlockRowCount = 16;
+constexpr size_t kMinBlockCount = 64;
 
 // Returns the latest version in `overlay`, committed or not.
 std::optional<RowVersion> FindLatestVersion(const VersionOverlay& overlay, std::string_view key) {
@@ -65,9 +66,9 @@ Status RowSampler::ReadStoredRows(const RowStore& store, const KeyRange& range, 
       static_cast<size_t>(std::ceil(stored_count / static_cast<double>(row_quota)));
   std::vector<std::string> bounds;
   if (!reads_all_rows) {
-    ASSIGN_OR_RETURN(
-        bounds, store.SampleKeys(
-                    range, std::clamp<size_t>(row_quota / kMinBlockRowCount, 1, kMaxBlockCount)));
+    const size_t range_count =
+        std::max(row_quota / kBlockRowCount, std::min(row_quota, kMinBlockCount));
+    ASSIGN_OR_RETURN(bounds, store.SampleKeys(range, range_count));
   }
   bounds.insert(bounds.begin(), range.begin);
   bounds.push_back(range.end);

@@ -74,6 +74,9 @@ class IncrementAccess;
 class ShardAccess {
  public:
   virtual Task<Result<std::optional<std::string_view>>> Read(std::string_view key) = 0;
+  // Announces the Read() of each of `keys`, which may then wait less for the disk. It has no other
+  // effect.
+  virtual Task<> PrefetchRows(std::span<const std::string_view> /*keys*/) { co_return; }
   // The cursor must not outlive this object.
   virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
   // Whether a write to any row that a cursor has returned can fail the transaction's commit. A
@@ -154,8 +157,10 @@ struct ResultChunk {
   uint32_t row_count = 0;           // The rows in `bytes`.
   uint64_t affected_row_count = 0;  // The rows that were inserted, updated or deleted.
   bool is_last = true;
+  std::string access_counts;  // For monitoring, in the executor's encoding.
 
   SNAPSHARD_FIELDS(bytes, row_count, affected_row_count, is_last)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(access_counts))
 };
 
 // One execution of a fragment. The data node may resume it on another thread after any co_await,

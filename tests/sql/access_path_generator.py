@@ -155,6 +155,7 @@ class AccessPathGenerator:
             f"SELECT * FROM entries WHERE {condition}",
             f"SELECT * FROM entries WHERE {condition} {self.generate_order()}",
             f"SELECT * FROM entries WHERE {condition} {self.generate_order()}",
+            f"SELECT count(*) FROM entries WHERE {condition}",
             f"SELECT owner, count(*), max(size) FROM entries WHERE {condition} GROUP BY 1",
             f"SELECT n, id FROM generate_series(0, 3) n "
             f"LEFT JOIN entries ON size = n AND ({condition})",

@@ -2,6 +2,7 @@
 
 import re
 
+import psycopg
 import pytest
 
 from support.cluster import wait_until
@@ -70,9 +71,11 @@ def test_each_execution_gets_the_plan_for_its_parameters(orders):
         assert orders.execute(query, parameters, prepare=True).fetchone() == (row_count,)
 
 
-def test_analyze_replaces_the_sample(orders):
+def test_analyze_replaces_the_sample_of_every_coordinator(cluster, orders):
     query = "SELECT state FROM orders WHERE region = 1"
-    orders.execute("UPDATE orders SET region = id; ANALYZE orders")
+    with cluster.connect(1) as other_connection:
+        other_connection.execute("UPDATE orders SET region = id")
+        other_connection.execute("ANALYZE orders")
     wait_for_sample(orders, "orders")
     assert list_indexes(orders, query) == ["by_region"]
     assert estimate_rows(orders, query) < 20
@@ -108,3 +111,42 @@ def test_plan_reveals_no_hidden_value(orders, restriction, relation):
     orders.execute(f"SET ROLE {role}")
     plans = list_plans()
     assert len(plans) == 2 and all("estimated" in plan for plan in plans)
+
+
+def test_function_bodies_use_indexes(orders):
+    orders.execute("""
+        CREATE FUNCTION get_orders(int) RETURNS SETOF orders LANGUAGE sql STABLE
+            AS 'SELECT * FROM orders WHERE region = $1';
+        CREATE FUNCTION is_recent(day int) RETURNS boolean LANGUAGE sql AS 'SELECT day > 995';
+        CREATE FUNCTION get_slot(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 % 7919';
+        CREATE INDEX by_slot ON orders (get_slot(id))""")
+    for query, index in [
+        ("SELECT state FROM get_orders(1) WHERE id = 42", "orders_pkey"),
+        ("SELECT state FROM orders WHERE is_recent(day)", "by_day"),
+        ("SELECT state FROM orders WHERE get_slot(id) = 5", "by_slot"),
+    ]:
+        assert list_indexes(orders, query) == [index], query
+
+
+def test_expansion_of_a_recursive_function_ends(connection):
+    connection.execute("""
+        CREATE FUNCTION count_down(n int) RETURNS SETOF int LANGUAGE sql STABLE AS
+            'SELECT n UNION ALL SELECT c FROM (SELECT n - 1 m WHERE n > 0) s, count_down(m) c'""")
+    assert connection.execute("SELECT sum(c) FROM count_down(7) c").fetchone() == (28,)
+
+
+def test_expanded_function_needs_its_privilege(cluster, orders):
+    orders.execute("""
+        CREATE FUNCTION list_days() RETURNS SETOF int LANGUAGE sql STABLE
+            AS 'SELECT day FROM orders';
+        CREATE ROLE caller;
+        GRANT SELECT ON orders TO caller""")
+    with cluster.connect(1) as caller:
+        caller.execute("SET ROLE caller")
+        assert "orders" in explain_query(caller, "SELECT FROM list_days()")
+        caller.execute("BEGIN; SELECT 1")
+        orders.execute("REVOKE EXECUTE ON FUNCTION list_days FROM PUBLIC")
+        for _ in range(2):  # Under the earlier snapshot, and under a new one.
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                caller.execute("SELECT FROM list_days() LIMIT 1")
+            caller.execute("ROLLBACK")

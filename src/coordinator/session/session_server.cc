@@ -124,6 +124,19 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
     host_.GetDirectory().GetStatementStatistics().Reset();
     return reply;
   }
+  if (request.kind == Kind::kListAccesses) {
+    for (const auto& [storage_id, counts] : host_.GetDirectory().GetAccessTotals())
+      reply.accesses.push_back(counts);
+    return reply;
+  }
+  if (request.kind == Kind::kClearSamples) {
+    host_.GetSampleCache().ClearSamples(request.storage_ids);
+    return reply;
+  }
+  if (request.kind == Kind::kResetAccesses) {
+    host_.GetDirectory().GetAccessTotals().clear();
+    return reply;
+  }
   if (request.kind == Kind::kNotify) {
     host_.GetNotificationHub().Publish(request);
     return reply;

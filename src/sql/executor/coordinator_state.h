@@ -45,6 +45,7 @@ struct CoordinatorState {
   RowSource* row_source = nullptr;
   bool is_last_statement = false;
   std::optional<GroupId> only_group;
+  std::shared_ptr<StatementMeter> meter;  // May be null.
 
   CommandId command_id = 0;
   // Replaces it in the locking requests of a resumed portal, which can follow a later savepoint.

@@ -31,6 +31,7 @@ class StatementExecution final : public Execution, private CallingStatement {
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
+                     .meter = arguments.meter,
                      .command_id = arguments.transaction.StartCommand(),
                      .uses_latest_snapshot = arguments.is_row_work,
                      .is_shared_write = arguments.is_shared_write,

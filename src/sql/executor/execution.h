@@ -24,6 +24,7 @@ class Catalog;
 // The result of PlanStatement(). Immutable, and shared by any number of executions.
 struct ExecutablePlan;
 class PendingChecks;
+class StatementMeter;
 
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
 bool AcquiresLocks(const ExecutablePlan& plan);
@@ -85,6 +86,7 @@ struct ExecutionArguments {
   bool locks_in_order = false;
   std::shared_ptr<const Catalog>
       catalog;  // Of the plan, for the routines that it calls. May be null.
+  std::shared_ptr<StatementMeter> meter;  // May be null.
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

@@ -105,6 +105,7 @@ class PlanExecution final : public FragmentExecution {
     if (IsFull(chunk))
       chunk_row_count_ = chunk_row_count_ < kBatchRowCount ? 4 * chunk_row_count_ : 0;
     chunk.affected_row_count = std::exchange(state_.affected_row_count, 0);
+    chunk.access_counts = state_.access_counter.TakeEncodedCounts();
     chunk.is_last = !root_;
     co_return chunk;
   }

@@ -240,11 +240,13 @@ Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, Incre
     co_return false;
 
   const bool is_counted = plan->write.is_counted;
+  const StorageId storage_id = table.storage_id;
   const auto increment = std::make_shared<const PlannedIncrement>(
       std::move(plan), std::move(location), *std::move(terms), state);
   CO_ASSIGN_OR_RETURN(const bool is_updated,
                       co_await access.TryIncrement(increment->GetRowKey(), increment));
   if (is_updated && is_counted) ++state.affected_row_count;
+  if (is_updated) state.access_counter.Add(storage_id, StorageAccessCounts::kUpdatedRows, 1);
   co_return is_updated;
 }
 

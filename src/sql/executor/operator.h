@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "sql/executor/access_counts.h"
 #include "sql/executor/physical_plan.h"
 #include "sql/executor/range_reader.h"
 #include "sql/executor/row_batch.h"
@@ -79,6 +80,7 @@ class ExecutionState {
   EvaluationContext context;  // Its parameters are `parameters`.
   size_t memory_budget_bytes = 0;
   uint64_t affected_row_count = 0;
+  ChunkAccessCounter access_counter;  // On a data node.
   // Exactly one of these is set.
   ShardAccess* shard = nullptr;
   CoordinatorState* coordinator = nullptr;

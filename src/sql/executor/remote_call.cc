@@ -30,7 +30,9 @@ void WaitForLinkCapacity(const StatementTransaction& transaction, GroupId group,
   }
 }
 
-void AddAffectedRows(const ResultChunk& chunk, bool is_result_used, ExecutionState& state) {
+void AddChunkCounts(const ResultChunk& chunk, bool is_result_used, ExecutionState& state) {
+  if (is_result_used && state.coordinator->meter != nullptr)
+    state.coordinator->meter->RecordChunk(chunk.access_counts);
   if (is_result_used || state.coordinator->plan->counts_all_replicas)
     state.affected_row_count += chunk.affected_row_count;
 }
@@ -122,6 +124,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     ++statistics.request_count;
     statistics.groups.insert(group);
   }
+  if (coordinator.meter != nullptr) coordinator.meter->RecordRequest(group);
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
   // A fetch can follow other statements and savepoints, and so can a call.
   if (call.acquires_locks && (coordinator.plan->locks_after_calls ||
@@ -153,7 +156,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {
   if (!chunk.IsOk()) return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
   if (chunk->is_last) stream_.reset();
-  AddAffectedRows(*chunk, is_used_, state);
+  AddChunkCounts(*chunk, is_used_, state);
   if (!is_used_) return ResultChunk();
   return chunk;
 }
@@ -228,7 +231,7 @@ Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count)
       if (position > 0) RecordFailedRow(*write.sender, write.first_row_index + position - 1, state);
       co_return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
     }
-    AddAffectedRows(*chunk, write.is_counted, state);
+    AddChunkCounts(*chunk, write.is_counted, state);
     if (!chunk->is_last) continue;
     coordinator.pending_write_size_bytes -= write.size_bytes;
     coordinator.pending_writes.pop_front();

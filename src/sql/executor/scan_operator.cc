@@ -1,3 +1,5 @@
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "sql/executor/key_alternatives.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr char kFirstValueByte = '\x01';
 constexpr char kNullLastByte = '\xfe';
 
+constexpr size_t kMinPrefetchedRowCount = 32;
+
 class ScanOperator final : public NodeOperator<physical::Scan> {
  public:
   using NodeOperator::NodeOperator;
@@ -23,6 +27,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
         std::min(kBatchRowCount, std::max(row_count_hint, 2 * previous_max_row_count_));
     if (std::exchange(previous_max_row_count_, max_row_count) == 0) {
       CO_RETURN_IF_ERROR(EvaluateKeys());
+      CountAccess(StorageAccessCounts::kTableScans, StorageAccessCounts::kIndexScans, 1);
     }
     for (size_t step = 0; step < kBatchRowCount && next_prefix_ < prefix_count_; ++step) {
       if (operation_.is_point) {
@@ -42,11 +47,20 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       }
       if (batch.IsFull(max_row_count)) break;
     }
+    CountAccess(StorageAccessCounts::kTableScanRows, StorageAccessCounts::kIndexScanRows,
+                batch.GetRowCount());
     is_finished_ = next_prefix_ == prefix_count_;
     co_return {};
   }
 
  private:
+  void CountAccess(StorageAccessCounts::Kind table_kind, StorageAccessCounts::Kind index_kind,
+                   uint64_t count) {
+    const bool uses_index =
+        operation_.HasKeyCondition() || operation_.fetches_rows || operation_.row_key;
+    state_.access_counter.Add(operation_.storage_id, uses_index ? index_kind : table_kind, count);
+  }
+
   // Leaves `prefix_count_` at 0 if a key is compared with NULL.
   Status EvaluateKeys() {
     if (operation_.row_key) {
@@ -179,10 +193,18 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   }
 
   Task<Status> FetchRows(std::span<const KeyValue> index_entries, RowBatch& batch) {
-    for (const KeyValue& index_entry : index_entries) {
-      std::string_view bytes = index_entry.value;
-      Value key;
-      CO_RETURN_IF_ERROR(ReadRow(bytes, {&key, 1}));
+    row_keys_.resize(index_entries.size());
+    for (size_t index = 0; index < index_entries.size(); ++index) {
+      std::string_view bytes = index_entries[index].value;
+      CO_RETURN_IF_ERROR(ReadRow(bytes, {&row_keys_[index], 1}));
+    }
+    if (row_keys_.size() >= kMinPrefetchedRowCount) {
+      std::vector<std::string_view> keys;
+      keys.reserve(row_keys_.size());
+      for (const Value& key : row_keys_) keys.push_back(key.AsString());
+      co_await state_.shard->PrefetchRows(keys);
+    }
+    for (const Value& key : row_keys_) {
       CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(key.AsString()));
       if (!value) {
         co_return MakeError(sql_state::kDataCorrupted, "an entry of index storage {} has no row",
@@ -218,6 +240,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   size_t next_prefix_ = 0;
   std::string begin_suffix_;
   std::string end_suffix_;
+  absl::InlinedVector<Value, 1> row_keys_;  // Of the index entries that are being fetched.
   std::optional<RangeReader> own_reader_;
   bool is_range_started_ = false;
 };

@@ -309,6 +309,12 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     }
     if (has_entries) CO_RETURN_IF_ERROR(co_await UpdateEntries(has_old_row, old_key, has_new_row));
     if (operation_.is_counted) ++state_.affected_row_count;
+    // In the order of WriteKind.
+    constexpr std::array kKinds = {StorageAccessCounts::kInsertedRows,
+                                   StorageAccessCounts::kUpdatedRows,
+                                   StorageAccessCounts::kDeletedRows};
+    state_.access_counter.Add(definition.storage_id, kKinds[static_cast<size_t>(operation_.kind)],
+                              1);
     co_return true;
   }
 

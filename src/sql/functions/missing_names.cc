@@ -83,7 +83,7 @@ constexpr std::string_view kCatalogRelationNames =
     "pg_stat_progress_copy pg_stat_progress_create_index pg_stat_progress_vacuum "
     "pg_stat_recovery_prefetch pg_stat_replication pg_stat_replication_slots pg_stat_slru "
     "pg_stat_ssl pg_stat_subscription pg_stat_subscription_stats pg_stat_sys_indexes "
-    "pg_stat_sys_tables pg_stat_user_functions pg_stat_user_indexes pg_stat_user_tables "
+    "pg_stat_sys_tables pg_stat_user_functions "
     "pg_stat_wal pg_stat_wal_receiver pg_stat_xact_all_tables pg_stat_xact_sys_tables "
     "pg_stat_xact_user_functions pg_stat_xact_user_tables pg_statio_all_indexes "
     "pg_statio_all_sequences pg_statio_sys_indexes pg_statio_sys_sequences "

@@ -43,6 +43,16 @@ constexpr double kLateMatchRisk = 0.001;
 constexpr double kMinRisklessSelectivity = 0.9;
 // A look-up of an unknown value costs at most this share of a table scan: the value can be rare.
 constexpr double kMaxUnknownKeyCostShare = 0.04;
+// An entry is read as fast as a row, but only a table scan runs in parallel.
+constexpr double kIndexEntryCost = 3;
+
+// Returns the cost of reading one row with `scan`. `table_size_bytes` are those on one group.
+double GetEntryCost(const physical::Scan& scan, double table_size_bytes) {
+  if (scan.index == nullptr || scan.index->is_clustered) return 1;
+  if (!scan.fetches_rows && !scan.index->is_global) return kIndexEntryCost;
+  return std::clamp(kCachedFetchCost * table_size_bytes / kCachedTableSizeBytes, kCachedFetchCost,
+                    kMaxFetchCost);
+}
 
 class PathBuilder {
  public:
@@ -93,6 +103,9 @@ class PathBuilder {
         ChooseDirection(*index, GetOrderPrefix(path.constant_columns), path);
     if (table_.IsPartitioned()) AddPartitions(is_ordered || has_order_prefix, path);
 
+    // A unique key keeps its fetch, by which a statement that locks the row reads it.
+    if (preference_.needs_only_row_count && path.remaining_conjuncts.empty() && !path.scan.is_point)
+      path.scan.fetches_rows = false;
     if (sample != nullptr) {
       EstimateFromSample(*sample, is_ordered, has_order_prefix, path);
       return path;
@@ -132,11 +145,7 @@ class PathBuilder {
 
     const double group_count = table_.IsReplicated() ? 1 : statistics_->GetOptions().group_count;
     const double asked_group_count = path.route.kind == RouteKind::kAllGroups ? group_count : 1;
-    const double fetch_cost = scan.index == nullptr || scan.index->is_clustered
-                                  ? 1
-                                  : std::clamp(kCachedFetchCost * sample.GetTableSize() /
-                                                   group_count / kCachedTableSizeBytes,
-                                               kCachedFetchCost, kMaxFetchCost);
+    const double fetch_cost = GetEntryCost(scan, sample.GetTableSize() / group_count);
     double cost = path.range_row_count * fetch_cost;
     if (range.has_unknown_value && fetch_cost > 1) {
       cost = std::min(cost, scan.HasLookupKey() ? row_count * kMaxUnknownKeyCostShare

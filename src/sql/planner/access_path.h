@@ -28,7 +28,8 @@ struct OrderPreference {
   bool accepts_order_prefix = false;
   // The columns of `order` that a node above computes before it relies on the order.
   std::vector<ComputedColumn> computed_keys;
-  double limit_row_count = 10;  // For `has_limit`. An estimate.
+  bool needs_only_row_count = false;  // The consumer reads no column of the table.
+  double limit_row_count = 10;        // For `has_limit`. An estimate.
 };
 
 // For a branch from SplitIndexedDisjunction(), `is_branch` excludes the scan of a whole partial

@@ -31,10 +31,29 @@ ExpressionPtr ResolveBranches(const ExpressionPtr& node, Specialization& special
   return ReplaceArguments(node, std::move(arguments));
 }
 
+// `keys` computes the keys of `sort` that are not plain columns.
+void ResolveSortKeys(Sort& sort, Project& keys, Specialization& specialization) {
+  for (ComputedColumn& key : keys.columns) {
+    if (key.expression->Has(Expression::kVolatile)) continue;
+    const ExpressionPtr resolved = ResolveBranches(key.expression, specialization);
+    if (resolved == key.expression) continue;
+    key.expression = FoldConstants(resolved);
+    const auto is_key = [&](const SortKey& entry) {
+      return GetColumn(entry.expression) == key.column;
+    };
+    if (key.expression->kind == kConstant && !std::ranges::all_of(sort.keys, is_key))
+      std::erase_if(sort.keys, is_key);
+  }
+}
+
 }  // namespace
 
 void ResolveOptionalFilters(BoundStatement& statement, Specialization& specialization) {
   const auto resolve_node = [&](PlanNode& node) {
+    if (auto* sort = std::get_if<Sort>(&node.operation)) {
+      if (auto* keys = std::get_if<Project>(&node.children[0].operation))
+        ResolveSortKeys(*sort, *keys, specialization);
+    }
     auto* filter = std::get_if<Filter>(&node.operation);
     auto* join = std::get_if<Join>(&node.operation);
     if (filter == nullptr && join == nullptr) return;

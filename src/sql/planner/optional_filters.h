@@ -4,7 +4,8 @@
 
 namespace snapshard::sql {
 
-// Resolves the branches that parameters select in the conditions of `statement`, as in
+// Resolves the branches that parameters select in the conditions and sort keys of `statement`, as
+// in
 // `$1 IS NULL OR id = $1` and `id = coalesce($1, id)`, so that the remaining ones can use indexes.
 void ResolveOptionalFilters(BoundStatement& statement, Specialization& specialization);
 

@@ -97,7 +97,12 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
 Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
                          const Conjuncts& conjuncts, const Request& request) {
   StatementAnalysis& analysis = builder.GetAnalysis();
-  AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, analysis);
+  const std::optional<ColumnId> row_key = builder.FindRowKeyColumn(source);
+  OrderPreference preference = request.preference;
+  preference.needs_only_row_count =
+      !Intersects({source.columns.begin(), source.columns.end()}, request.columns) &&
+      !(row_key && request.columns.contains(*row_key)) && analysis.GetStatistics() != nullptr;
+  AccessPath path = ChooseAccessPath(source, conjuncts, preference, analysis);
   const std::vector<Conjuncts> branches =
       SplitIndexedDisjunction(source, conjuncts, path, analysis);
   if (!builder.GetForeignKeyPlanner().IsBuildingSteps()) {
@@ -108,7 +113,7 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   if (branches.empty()) return BuildPath(builder, source, std::move(path), request);
 
   std::vector<ColumnId> columns = source.columns;
-  if (const std::optional<ColumnId> key = builder.FindRowKeyColumn(source)) columns.push_back(*key);
+  if (row_key) columns.push_back(*row_key);
   std::erase_if(columns, [&](ColumnId column) { return !request.columns.contains(column); });
   std::vector<Subplan> scans;
   double row_count = 0;

@@ -14,6 +14,9 @@ SELECT id FROM orders ORDER BY ${order}, code DESC LIMIT 3;
 PREPARE count_codes(text) AS SELECT count(*), min(id) FROM orders WHERE code LIKE $1;
 -- let pattern: 'c42%' ; 'c%' ; '%42' ; NULL
 EXECUTE count_codes(${pattern});
+PREPARE list_orders(text) AS SELECT id FROM orders ORDER BY CASE WHEN $1 = 'up' THEN paid_at END, CASE WHEN $1 = 'down' THEN paid_at END DESC, id LIMIT 5;
+-- let direction: 'up' ; 'down' ; NULL ; 'up'
+EXECUTE list_orders(${direction});
 CREATE TABLE labels (id int PRIMARY KEY, label text);
 CREATE INDEX ON labels (label);
 INSERT INTO labels SELECT g, 'a' || chr(g) || 'b' FROM unnest('{127,128,2047,55295,57344,65535,1114111}'::int[]) g UNION ALL SELECT 0, chr(1114111) || 'b';

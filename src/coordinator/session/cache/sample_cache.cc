@@ -8,14 +8,17 @@ namespace snapshard {
 namespace {
 
 constexpr uint32_t kTableRowQuota = 4096;
-constexpr uint32_t kMinGroupRowQuota = 16;
-constexpr size_t kMaxMemorySize = size_t{32} << 20;
+constexpr uint32_t kMinGroupRowQuota = 64;
+constexpr size_t kMaxMemorySize = size_t{64} << 20;
 constexpr size_t kEntryMemorySize = 1024;
 constexpr Duration kFirstSampleTimeout = std::chrono::milliseconds(500);
 // A sample lasts for the minimum and for as long as it takes a steady writer to replace its table.
 constexpr double kWrittenRowsPerSecond = 1000;
 constexpr Duration kMinLifetime = std::chrono::seconds(2);
 constexpr std::chrono::duration<double> kMaxLifetime = std::chrono::minutes(5);
+// After a pause of this length, a statement waits for a new sample.
+constexpr Duration kMaxUsableAge = std::chrono::minutes(10);
+constexpr double kMaxRowCountFactor = 3;
 
 Duration ComputeLifetime(const sql::TableSample& sample) {
   const std::chrono::duration<double> duration(sample.GetRowCount() / kWrittenRowsPerSecond);
@@ -35,10 +38,14 @@ const std::shared_ptr<const sql::TableSample>& SampleCache::GetSample(
   const auto [position, is_new] = entries_.try_emplace(table.storage_id);
   Entry& entry = position->second;
   entry.use_time = now;
-  if (is_new) entry.wait_deadline = now + kFirstSampleTimeout;
   if (is_new || now >= entry.expiry_time) {
+    if (is_new || now - entry.expiry_time > kMaxUsableAge) {
+      entry.sample = nullptr;
+      entry.wait_deadline = now + kFirstSampleTimeout;
+    }
     entry.expiry_time = TimePoint::max();
-    queue_.push_back(table);
+    entry.request_number = ++request_count_;
+    queue_.emplace_back(table, entry.request_number);
     changed_.NotifyAll();
   }
   return entry.sample;
@@ -58,10 +65,26 @@ Task<> SampleCache::WaitForFirstSamples(std::span<const sql::ScannedTable> table
   }
 }
 
-void SampleCache::ClearSamples() {
-  entries_.clear();
-  queue_.clear();
-  ++generation_;
+void SampleCache::CompareRowCounts(const sql::ScannedTable& table,
+                                   const sql::RowCounts& row_counts) {
+  const auto position = entries_.find(table.storage_id);
+  if (position == entries_.end() || table.is_replicated) return;
+  Entry& entry = position->second;
+  if (entry.sample == nullptr || entry.expiry_time == TimePoint::max()) return;
+  double row_count = sql::kMinTableRowCount;
+  for (const StorageId storage_id : table.row_storage_ids) {
+    const auto count = row_counts.find(storage_id);
+    if (count == row_counts.end() || count->second == 0) return;
+    row_count += count->second - sql::kMinTableRowCount;
+  }
+  if (row_count >
+      kMaxRowCountFactor * std::max(entry.sample->GetRowCount(), sql::kMinTableRowCount))
+    entry.expiry_time = std::min(entry.expiry_time, entry.sample_time + kMinLifetime);
+}
+
+void SampleCache::ClearSamples(std::span<const StorageId> storage_ids) {
+  if (storage_ids.empty()) entries_.clear();
+  for (const StorageId storage_id : storage_ids) entries_.erase(storage_id);
   changed_.NotifyAll();
 }
 
@@ -76,9 +99,13 @@ Task<Status> SampleCache::AddGroupSample(GroupId group, SampleRows command,
 Task<> SampleCache::SampleQueuedTables() {
   while (true) {
     while (queue_.empty()) co_await changed_.Wait();
-    const sql::ScannedTable table = std::move(queue_.front());
+    const sql::ScannedTable table = std::move(queue_.front().first);
+    const auto is_awaited = [&, request_number = queue_.front().second] {
+      const auto entry = entries_.find(table.storage_id);
+      return entry != entries_.end() && entry->second.request_number == request_number;
+    };
     queue_.pop_front();
-    const uint64_t generation = generation_;
+    if (!is_awaited()) continue;
     const uint32_t group_count =
         table.is_replicated ? 1 : std::max<uint32_t>(service_.GetCachedGroupCount(), 1);
     const SampleRows command{table.row_storage_ids,
@@ -86,11 +113,11 @@ Task<> SampleCache::SampleQueuedTables() {
     SampleRows::Reply blocks;
     const auto add_group = [&](size_t group) { return AddGroupSample(group, command, blocks); };
     const Status status = co_await RunConcurrently(loop_, group_count, add_group);
-    if (generation != generation_) continue;
+    if (!is_awaited()) continue;
     Entry& entry = entries_[table.storage_id];
     // After a failure, which is a failover, plans keep the previous sample or the guesses.
     if (status.IsOk()) entry.sample = std::make_shared<const sql::TableSample>(std::move(blocks));
-    entry.wait_deadline = loop_.GetTime();
+    entry.wait_deadline = entry.sample_time = loop_.GetTime();
     entry.expiry_time =
         loop_.GetTime() + (status.IsOk() ? ComputeLifetime(*entry.sample) : kMinLifetime);
     EvictSamples();

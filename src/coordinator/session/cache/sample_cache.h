@@ -5,6 +5,7 @@
 #include <span>
 
 #include "runtime/event_loop.h"
+#include "sql/planner/row_counts.h"
 #include "sql/planner/table_sample.h"
 #include "txn/transaction.h"
 
@@ -21,8 +22,10 @@ class SampleCache {
   const std::shared_ptr<const sql::TableSample>& GetSample(const sql::ScannedTable& table);
   // Waits briefly for those of `tables` that have never been sampled.
   Task<> WaitForFirstSamples(std::span<const sql::ScannedTable> tables);
-  // Also discards the samples that are being taken.
-  void ClearSamples();
+  // Lets the sample of `table` expire early if the table's size has multiplied since.
+  void CompareRowCounts(const sql::ScannedTable& table, const sql::RowCounts& row_counts);
+  // Discards the samples of these tables, or all for an empty list, even if they are being taken.
+  void ClearSamples(std::span<const StorageId> storage_ids);
 
  private:
   struct Entry {
@@ -30,6 +33,8 @@ class SampleCache {
     TimePoint wait_deadline;  // For WaitForFirstSamples().
     TimePoint expiry_time;    // The maximum while the table is in `queue_`.
     TimePoint use_time;
+    TimePoint sample_time;
+    uint64_t request_number = 0;  // Of its latest element of `queue_`.
   };
 
   Task<> SampleQueuedTables();
@@ -41,8 +46,8 @@ class SampleCache {
   TransactionService& service_;
 
   std::map<StorageId, Entry> entries_;
-  std::deque<sql::ScannedTable> queue_;
-  uint64_t generation_ = 0;  // Incremented by ClearSamples().
+  std::deque<std::pair<sql::ScannedTable, uint64_t>> queue_;  // With the number of each request.
+  uint64_t request_count_ = 0;
   Condition changed_{loop_};
   Task<> sampling_task_;
 };

@@ -163,7 +163,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
                                  .parameter_types = inputs.declared_types,
                                  .allows_parameters = inputs.allows_parameters,
                                  .time_zone = inputs.time_zone,
-                                 .variables = variable_names_.get()};
+                                 .variables = variable_names_.get(),
+                                 .expands_functions = true};
   const auto* copy = node_->GetIf<sql::ast::Copy>();
   ASSIGN_OR_RETURN(sql::BindResult bound,
                    copy ? sql::BindCopy(*copy, context) : sql::BindQuery(*FindQuery(), context));
@@ -180,6 +181,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .view_ids = std::move(bound.view_ids),
       .domain_ids = std::move(bound.domain_ids),
       .function_grant_ids = std::move(bound.function_grant_ids),
+      .expanded_routine_ids = std::move(bound.expanded_routine_ids),
       .relation_uses = std::move(bound.relation_uses),
       .row_counts = sql::SelectRowCounts(bound.statement, row_counts),
       .min_parallel_row_count = options.min_parallel_row_count});

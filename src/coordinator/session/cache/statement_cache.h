@@ -115,6 +115,7 @@ struct PlannedStatement {
   std::vector<ObjectId> view_ids;
   std::vector<ObjectId> domain_ids;
   std::vector<ObjectId> function_grant_ids;
+  std::vector<ObjectId> expanded_routine_ids;
   std::vector<sql::RelationUse> relation_uses;
   sql::RowCounts row_counts;            // It is replaced when one of them changes, but stays valid.
   uint32_t min_parallel_row_count = 0;  // The same, unless `row_counts` is empty.

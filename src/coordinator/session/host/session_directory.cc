@@ -275,6 +275,7 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
   call.reply.is_denied |= reply.is_denied;
   if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
   MergeStatementTotals(std::move(reply.statements), call.reply.statements);
+  sql::MergeAccessCounts(reply.accesses, call.reply.accesses);
   std::ranges::move(reply.sessions, std::back_inserter(call.reply.sessions));
   std::ranges::copy(reply.unreachable_coordinators,
                     std::back_inserter(call.reply.unreachable_coordinators));

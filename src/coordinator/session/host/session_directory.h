@@ -77,7 +77,11 @@ struct SessionRequest {
     kList,
     kListStatements,
     kResetStatements,
-    kNotify
+    kNotify,
+    // From cluster version 6.
+    kListAccesses,
+    kResetAccesses,
+    kClearSamples
   };
 
   bool IsForAllLoops() const { return kind >= Kind::kList; }
@@ -89,9 +93,11 @@ struct SessionRequest {
   std::optional<ObjectId> role_id;
   bool is_superuser = false;
   std::vector<Notification> notifications;
-  ObjectId database_id = 0;  // Of the notifications.
+  ObjectId database_id = 0;            // Of the notifications.
+  std::vector<StorageId> storage_ids;  // As in SampleCache::ClearSamples().
 
   SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser, notifications, database_id)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(storage_ids))
 };
 
 struct SessionSnapshot {
@@ -109,8 +115,10 @@ struct SessionReply {
   std::vector<uint16_t> unreachable_coordinators;
   std::optional<SessionSnapshot> snapshot;
   std::vector<StatementTotals> statements;
+  std::vector<sql::StorageAccessCounts> accesses;  // One element for each storage.
 
   SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot, statements)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(accesses))
 };
 
 // The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
@@ -143,6 +151,7 @@ class SessionDirectory {
 
   EventLoop& GetLoop() { return environment_.loop; }
   StatementStatistics& GetStatementStatistics() { return statement_statistics_; }  // Of this loop.
+  sql::AccessTotals& GetAccessTotals() { return access_totals_; }                  // The same.
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
@@ -211,6 +220,7 @@ class SessionDirectory {
   std::unique_ptr<Timer> monitor_timer_;
   std::optional<TimePoint> link_deadline_;  // Until then, OpenNotificationLinks() waits.
   StatementStatistics statement_statistics_;
+  sql::AccessTotals access_totals_;
   uint64_t next_id_ = 0;
 };
 

@@ -26,6 +26,8 @@ void StatementTotals::Add(const StatementTotals& other) {
   max_ms = std::max(max_ms, other.max_ms);
   call_count += other.call_count;
   row_count += other.row_count;
+  read_row_count += other.read_row_count;
+  asked_group_count += other.asked_group_count;
   total_ms += other.total_ms;
   total_squared_ms += other.total_squared_ms;
 }
@@ -48,7 +50,8 @@ void MergeStatementTotals(std::vector<StatementTotals> addition,
 
 void StatementStatistics::RecordCall(ObjectId database_id, ObjectId role_id,
                                      const std::shared_ptr<ParsedStatement>& statement,
-                                     std::chrono::microseconds duration, uint64_t row_count) {
+                                     std::chrono::microseconds duration, uint64_t row_count,
+                                     const sql::StatementMeter& meter) {
   Fingerprint& fingerprint =
       fingerprints_[reinterpret_cast<uintptr_t>(statement.get()) % fingerprints_.size()];
   if (fingerprint.statement.owner_before(statement) ||
@@ -67,12 +70,15 @@ void StatementStatistics::RecordCall(ObjectId database_id, ObjectId role_id,
     total_text_size_ += text.size();
   }
   const double ms = std::chrono::duration<double, std::milli>(duration).count();
-  entry->second.Add({.call_count = 1,
-                     .row_count = row_count,
-                     .total_ms = ms,
-                     .total_squared_ms = ms * ms,
-                     .min_ms = ms,
-                     .max_ms = ms});
+  entry->second.Add(
+      {.call_count = 1,
+       .row_count = row_count,
+       .total_ms = ms,
+       .total_squared_ms = ms * ms,
+       .min_ms = ms,
+       .max_ms = ms,
+       .read_row_count = meter.GetReadRowCount(),
+       .asked_group_count = GetActiveClusterVersion() >= 6 ? meter.CountAskedGroups() : 0});
 }
 
 std::vector<StatementTotals> StatementStatistics::ListTotals() const {

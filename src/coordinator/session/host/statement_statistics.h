@@ -12,6 +12,7 @@
 #include "common/fields.h"
 #include "common/hash_map.h"
 #include "coordinator/session/cache/statement_cache.h"
+#include "sql/executor/access_counts.h"
 #include "txn/identifiers.h"
 
 namespace snapshard {
@@ -34,9 +35,12 @@ struct StatementTotals {
   double total_squared_ms = 0;
   double min_ms = 0;
   double max_ms = 0;
+  uint64_t read_row_count = 0;
+  uint64_t asked_group_count = 0;
 
   SNAPSHARD_FIELDS(database_id, role_id, query_id, text, call_count, row_count, total_ms,
                    total_squared_ms, min_ms, max_ms)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(read_row_count), AddedIn<6>(asked_group_count))
 };
 
 // Adds `addition` to `totals`, which then has one element for each key, in the order of the keys.
@@ -51,7 +55,8 @@ class StatementStatistics {
 
   void RecordCall(ObjectId database_id, ObjectId role_id,
                   const std::shared_ptr<ParsedStatement>& statement,
-                  std::chrono::microseconds duration, uint64_t row_count);
+                  std::chrono::microseconds duration, uint64_t row_count,
+                  const sql::StatementMeter& meter);
   std::vector<StatementTotals> ListTotals() const;
   void Reset() { *this = {}; }
 

@@ -396,7 +396,8 @@ void Session::SendCompletion(const Completion& completion) {
   if (completion.statement != nullptr) {
     state_.host.GetDirectory().GetStatementStatistics().RecordCall(
         state_.block.GetDatabaseId(), state_.roles.GetLoginRoleId(), completion.statement,
-        state_.GetLastStatementDuration(), completion.row_count.value_or(0));
+        state_.GetLastStatementDuration(), completion.row_count.value_or(0),
+        completion.early_meter != nullptr ? *completion.early_meter : *state_.statement_meter);
   }
 }
 

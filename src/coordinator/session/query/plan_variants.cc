@@ -36,6 +36,8 @@ bool CheckSamples(SampleCache& cache, const PlannedStatement& generic) {
   variants.samples.resize(generic.scanned_tables.size());
   bool is_complete = true;
   for (size_t index = 0; index < generic.scanned_tables.size(); ++index) {
+    if (!generic.row_counts.empty())
+      cache.CompareRowCounts(generic.scanned_tables[index], generic.row_counts);
     const auto& sample = cache.GetSample(generic.scanned_tables[index]);
     is_complete &= sample != nullptr;
     std::weak_ptr<const sql::TableSample>& used_sample = variants.samples[index];
@@ -128,6 +130,16 @@ Task<Result<std::shared_ptr<const sql::ExecutablePlan>>> ChoosePlanVariant(
     co_return planned->plan;
   if (variants.size() == kMaxVariantCount) variants.pop_back();
   co_return get_plan(*variants.insert(variants.begin(), **std::move(variant)));
+}
+
+Task<Status> DiscardStatistics(SessionState& session, std::vector<StorageId> storage_ids) {
+  session.host.GetRowCountCache().ClearCounts();
+  if (GetActiveClusterVersion() < 6) co_return Status();
+  // The samples of an unreachable coordinator expire by themselves.
+  co_return (
+      co_await session.interrupter.RunInterruptibly(session.host.GetDirectory().SendRequest(
+          {.kind = SessionRequest::Kind::kClearSamples, .storage_ids = std::move(storage_ids)})))
+      .GetStatus();
 }
 
 }  // namespace snapshard

@@ -15,4 +15,7 @@ namespace snapshard {
 Task<Result<std::shared_ptr<const sql::ExecutablePlan>>> ChoosePlanVariant(
     SessionState& session, const PreparedStatement& prepared, sql::RowView parameters);
 
+// ANALYZE of the tables with `storage_ids`, or of all tables if it is empty.
+Task<Status> DiscardStatistics(SessionState& session, std::vector<StorageId> storage_ids);
+
 }  // namespace snapshard

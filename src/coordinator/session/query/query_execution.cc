@@ -8,6 +8,7 @@
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
+#include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/routine/type_changes.h"
@@ -169,6 +170,16 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
   if (latest_plan.GetStatus().HasCode(sql_state::kInsufficientPrivilege) &&
       (co_await GetPlanInCatalog(session, prepared, latest.newest)).IsOk())
     co_return MakeConcurrentSchemaChangeError();
+  for (const ObjectId id : prepared.plan->expanded_routine_ids) {
+    const sql::RoutineDefinition& routine = *latest.catalog->Find<sql::RoutineDefinition>(id);
+    CO_RETURN_IF_ERROR(sql::CheckPrivilege(*latest.catalog, session.GetAccessContext(), routine,
+                                           sql::kExecutePrivilege, routine.GetKindName()));
+    if (!session.block.IsReadCommitted() && !session.running_routine_ids.empty() &&
+        (sql::IsRoutineReplaced(routine, *latest.newest) ||
+         sql::HasOtherOverloads(routine, *catalog, *latest.newest)) &&
+        IsWithinAccessControl(session, latest))
+      co_return MakeConcurrentSchemaChangeError();
+  }
   // At READ COMMITTED, the statement precedes any DDL that its snapshot lacks.
   if (!latest_plan.IsOk() || session.block.IsReadCommitted()) co_return latest_plan.GetStatus();
   const auto is_replaced = [&](const sql::RelationUse& use) {
@@ -204,6 +215,8 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
 Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
   TableAccessSet accesses = sql::GetTableAccesses(*prepared.plan->plan);
   for (const ObjectId id : prepared.plan->view_ids) accesses.Add({id, TableAccess::kRead});
+  for (const ObjectId id : prepared.plan->expanded_routine_ids)
+    accesses.Add({id, TableAccess::kRead});
   const bool reads_rows =
       prepared.plan->result != nullptr ||
       std::ranges::any_of(accesses.GetAccesses(), [](const TableAccess& access) {
@@ -270,7 +283,8 @@ std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedSt
        .is_shared_write =
            plan.acquires_locks && transaction.IsInStatementScope() && !uses_statement_snapshot,
        .locks_in_order = plan.has_ordered_locks && IsRestartable(session.block, plan),
-       .catalog = plan.catalog.lock()});
+       .catalog = plan.catalog.lock(),
+       .meter = options.meter != nullptr ? options.meter : session.statement_meter});
 }
 
 // DDL can rename the label of an enum between two executions.
@@ -488,6 +502,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
     CO_ASSIGN_OR_RETURN(variant, co_await ChoosePlanVariant(session, prepared, options.parameters));
   }
   for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
+  for (const ObjectId id : plan.expanded_routine_ids) session.block.RecordDefinitionUse(id);
   for (const ObjectId id : plan.domain_ids) session.block.RecordDefinitionUse(id);
   if (plan.acquires_locks) {
     if (!options.is_explained_only) session.block.RecordLockingStatement();
@@ -559,6 +574,10 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                             ? session.PinSystemCatalogs()
                             : nullptr;
   options.virtual_tables = virtual_tables.get();
+  if (session.is_starting_early) {
+    options.meter = portal.early_meter =
+        std::make_shared<sql::StatementMeter>(session.host.GetDirectory().GetAccessTotals());
+  }
   if (options.read_view != nullptr) options.read_command_id = options.read_view->command_id;
   if (portal.bind_visibility) options.read_command_id = portal.bind_visibility->command_id;
   // A routine can send requests after the statement's own last one.

@@ -62,6 +62,7 @@ struct ExecutionOptions {
   const sql::CallingStatement::ReadView* read_view = nullptr;  // For a query of a stable routine.
   // Of Transaction::StartProvisionalRead(). The caller calls RecordQuery() if the result counts.
   std::shared_ptr<const RetainedSnapshot> provisional_snapshot;
+  std::shared_ptr<sql::StatementMeter> meter;  // Null for that of the session.
 };
 
 // Precedes a write or DDL, which the locking queries that are already bound must not see.

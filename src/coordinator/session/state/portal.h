@@ -51,6 +51,8 @@ struct Portal {
   std::shared_ptr<const ResultDescription> result;  // Null if it returns no rows.
 
   bool is_started = false;
+  // Set if it has started early. Its work then overlaps that of the session's current statement.
+  std::shared_ptr<sql::StatementMeter> early_meter;
   // Null if there is nothing to read. A FETCH shares it with its cursor.
   std::shared_ptr<PortalRows> rows;
   uint64_t remaining_row_limit = kNoLimit;  // The count of a FETCH.

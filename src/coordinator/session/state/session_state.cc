@@ -155,6 +155,7 @@ void SessionState::BeginStatement() {
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();
     statement_lock_counts.clear();
+    statement_meter->Reset();
     statement_deadline_.Set(variables.GetValues().statement_timeout);
     if (block.HasSnapshot()) admission.Acquire();
   }

@@ -160,6 +160,9 @@ class SessionState final : public sql::FunctionHost,
   TransactionBlock block;
   // Statements are being started before their turn, so planning fails instead of waiting.
   bool is_starting_early = false;
+  // Of the client's current statement, with the routines that it calls.
+  const std::shared_ptr<sql::StatementMeter> statement_meter =
+      std::make_shared<sql::StatementMeter>(host.GetDirectory().GetAccessTotals());
   int64_t trigger_depth = 0;
   const sql::Value* ddl_commands = nullptr;  // Within an event trigger; see MakeEventTriggerCall().
   RoutineFrame* routine_frame = nullptr;     // Of the innermost running call.

@@ -227,6 +227,7 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
   }
   if (row_count == row_limit) co_return std::nullopt;
   Completion completion = GetCompletion(portal, row_count);
+  completion.early_meter = portal.early_meter;
   completion.statement = portal.prepared->statement;
   co_return completion;
 }

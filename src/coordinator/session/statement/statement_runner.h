@@ -16,6 +16,7 @@ struct Completion {
   std::string tag;
   std::optional<uint64_t> row_count;
   std::shared_ptr<ParsedStatement> statement;
+  std::shared_ptr<sql::StatementMeter> early_meter;  // As in Portal.
 };
 
 // Returns null if the statement returns no rows.

@@ -2,6 +2,7 @@
 
 #include "common/scoped_value.h"
 #include "coordinator/session/copy/copy_statement.h"
+#include "coordinator/session/query/plan_variants.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/snapshot_sharing.h"
@@ -388,10 +389,7 @@ class UtilityRunner {
     if (statement.command_tag == "VACUUM" && (block_.IsInBlock() || position_.has_other_statements))
       co_return MakeError(sql_state::kActiveSqlTransaction,
                           "VACUUM cannot run inside a transaction block");
-    if (statement.command_tag != "CHECKPOINT") {
-      session_.host.GetRowCountCache().ClearCounts();
-      session_.host.GetSampleCache().ClearSamples();
-    }
+    std::vector<StorageId> storage_ids;
     for (size_t index = 0; index < statement.tables.size(); ++index) {
       CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
       CO_ASSIGN_OR_RETURN(const sql::Relation relation,
@@ -399,7 +397,10 @@ class UtilityRunner {
                                                statement.tables[index]));
       if (is_strict)
         CO_RETURN_IF_ERROR(CheckAnalyzedColumns(relation, statement.column_lists[index]));
+      if (relation.table != nullptr) storage_ids.push_back(relation.table->storage_id);
     }
+    if (statement.command_tag != "CHECKPOINT" && (statement.tables.empty() || !storage_ids.empty()))
+      CO_RETURN_IF_ERROR(co_await DiscardStatistics(session_, std::move(storage_ids)));
     bool is_full = false;
     for (const ast::Option& option : statement.options) {
       if (option.name != "full" || statement.command_tag != "VACUUM") continue;

@@ -7,6 +7,7 @@
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/views/access_views.h"
 #include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/standby_functions.h"
 #include "coordinator/session/views/statement_views.h"
@@ -225,6 +226,7 @@ void RegisterSessionFunctions() {
        /*is_coordinator_only=*/true,
        /*is_strict=*/false},
       {"pg_stat_statements_reset", {}, TypeId::kVoid, ResetStatementStatistics, kVolatile},
+      {"pg_stat_reset", {}, TypeId::kVoid, ResetAccessCounts, kVolatile},
       {.name = "pg_event_trigger_ddl_commands",
        .result_type = TypeId::kRecord,
        .implementation = ListDdlCommands,

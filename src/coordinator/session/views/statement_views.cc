@@ -34,7 +34,10 @@ Task<Result<std::vector<sql::Row>>> ReadStatements(SessionState& session) {
          Value::FromFloat(totals.total_ms), Value::FromFloat(totals.min_ms),
          Value::FromFloat(totals.max_ms), Value::FromFloat(mean_ms),
          Value::FromFloat(std::sqrt(std::max(variance, 0.0))),
-         Value::FromInteger(static_cast<int64_t>(totals.row_count))});
+         Value::FromInteger(static_cast<int64_t>(totals.row_count)),
+         // The rows that a statement reads can include those that a policy hides.
+         is_superuser ? Value::FromInteger(static_cast<int64_t>(totals.read_row_count)) : Value(),
+         Value::FromInteger(static_cast<int64_t>(totals.asked_group_count))});
   }
   co_return rows;
 }
@@ -55,7 +58,9 @@ SystemView DefineStatementView() {
            {"max_exec_time", TypeId::kFloat8},
            {"mean_exec_time", TypeId::kFloat8},
            {"stddev_exec_time", TypeId::kFloat8},
-           {"rows", TypeId::kInt8}},
+           {"rows", TypeId::kInt8},
+           {"rows_read", TypeId::kInt8},
+           {"groups_asked", TypeId::kInt8}},
           ReadStatements};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/views/access_views.h"
 #include "coordinator/session/views/operator_views.h"
 #include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/statement_views.h"
@@ -148,6 +149,8 @@ std::vector<SystemView> DefineSystemViews() {
   };
   views.push_back(DefineStatementView());
   views.push_back(DefineSlotView());
+  views.push_back(DefineTableAccessView());
+  views.push_back(DefineIndexAccessView());
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
   return views;
 }
