@@ -2,8 +2,7 @@
 
 Found by a model-run review of [the fix for other assignments](record_variable_loses_field_collations.md). The test's docstring has the promise, the symptom and the cause.
 
-Open. The binder cannot know the row of a function that returns `record` without output parameters, or of a parameter of `EXECUTE`. Of several branches, it takes the first that has a field with the collation C.
-By the code, a call in a stored expression passes no collations either, and a row keeps at most 4,096 nested paths.
-A complete fix stores the collations in `Record`, which changes the format of row values between nodes.
+Fixed. The binder cannot know the row of a function that returns `record` without output parameters, of a parameter of `EXECUTE`, or of one of several branches.
+So a `Record` now carries its fields' collations, as PostgreSQL's row types do, with a new tag at cluster version 6. That replaced the binder's derivation of paths, which was 200 lines longer.
 
 Test: `tests/regressions/data_types/dynamic_row_loses_field_collations.py`.

@@ -293,9 +293,7 @@ void StatementBinder::BuildSetOperationTree(const Scope& scope, const ast::SetOp
     const Type type = column.expression->type;
     if (column.domain_id != right.columns[index].domain_id) column.domain_id = 0;
     const bool is_same_type = type == right.columns[index].expression->type;
-    FieldPaths ascii_only_paths = ListAsciiOnlyFields(column.expression);
     column.expression = AddColumn(scope, column.name, is_same_type ? type : type.WithoutModifier());
-    columns_.back().ascii_only_paths = std::move(ascii_only_paths);
   }
   node.columns = GetColumnIds(left.columns);
   AddParent(left.plan, std::move(right.plan), std::move(node));

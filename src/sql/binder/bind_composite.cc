@@ -36,11 +36,9 @@ Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& oper
         value, resolver_.Coerce(RefreshParameter(value), field.type, CoercionContext::kExplicit));
     names.push_back(field.name);
   }
-  ExpressionPtr row = MakeRow(std::move(values), names);
   for (const NamedColumn& field : definition.fields)
     collations_.push_back({FindCollationId(field.collation)});
-  PopFieldCollations(row);
-  return row;
+  return PopFieldCollations(MakeRow(std::move(values), names));
 }
 
 Result<bool> StatementBinder::ExpandArrayElement(const Scope& scope, const ast::Expression& node,

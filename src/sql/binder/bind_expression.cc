@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
@@ -33,11 +34,9 @@ Error MakeMissingColumnError(std::string_view name, std::string_view displayed_n
 }
 
 std::optional<size_t> FindField(const Expression& row, const std::string& name) {
+  const std::vector<std::string> names = DescribeRow(row).names;
   for (size_t index = 0; index < row.arguments.size(); ++index) {
-    const std::string field_name =
-        row.value.IsNull() ? fmt::format("f{}", index + 1)
-                           : std::string(row.value.AsArray().elements[index].AsString());
-    if (field_name == name) return index;
+    if ((names.empty() ? fmt::format("f{}", index + 1) : names[index]) == name) return index;
   }
   return std::nullopt;
 }
@@ -193,8 +192,7 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
     use.is_in_join_row = range.is_join;
   }
   if (range.is_scalar) return fields.front();
-  ExpressionPtr row = MakeRow(std::move(fields), names);
-  PopFieldCollations(row);
+  ExpressionPtr row = PopFieldCollations(MakeRow(std::move(fields), names));
   if (is_view_definition_) row_relation_ids_[row] = range.relation_id;
   if (!range.is_nullable) return row;
   // The padding of an outer join is a NULL, not a row of NULLs.
@@ -206,13 +204,18 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   return resolver_.ResolveCase(nullptr, {std::move(has_row), std::move(row)}, nullptr);
 }
 
-void StatementBinder::PopFieldCollations(const ExpressionPtr& row) {
+ExpressionPtr StatementBinder::PopFieldCollations(ExpressionPtr row) {
   const auto first = collations_.end() - std::ssize(row->arguments);
-  if (is_view_definition_ || std::any_of(first, collations_.end(), [](Collation field) {
-        return field.id > Collation::Id::kDefault;
-      }))
+  std::vector<size_t> ascii_only_indexes;
+  for (auto field = first; field != collations_.end(); ++field) {
+    if (field->id > Collation::Id::kDefault) ascii_only_indexes.push_back(field - first);
+  }
+  if (!ascii_only_indexes.empty() && GetActiveClusterVersion() >= 6)
+    row = CollateRow(*row, ascii_only_indexes);
+  if (is_view_definition_ || !ascii_only_indexes.empty())
     field_collations_[row].assign(first, collations_.end());
   collations_.erase(first, collations_.end());
+  return row;
 }
 
 ExpressionResult StatementBinder::BindComparedOperand(Scope& scope,
@@ -498,9 +501,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayConstructor
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RowConstructor& node) {
   ASSIGN_OR_RETURN(Expressions fields, BindExpandedList(scope, node.fields));
-  ExpressionPtr row = MakeRow(std::move(fields));
-  PopFieldCollations(row);
-  return row;
+  return PopFieldCollations(MakeRow(std::move(fields)));
 }
 
 Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(

@@ -444,7 +444,6 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
     for (const OutputColumn& output : call.function.GetOutputColumns()) {
       const std::string& column_name = output.name.empty() ? name : output.name;
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
-      InheritFieldCollations(call.arguments);
       added.columns.push_back(columns.back().expression->index);
     }
     bool is_expanded = false;

@@ -291,7 +291,6 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
   }
   ExpressionPtr result =
       AddColumn(*owner, node.name.name, aggregate.function.result_type, ColumnKind::kAggregate);
-  InheritFieldCollations(arguments);
   aggregate.column = result->index;
   owner->aggregates.push_back(std::move(aggregate));
   return UseAggregate(result->index);
@@ -365,7 +364,6 @@ ExpressionResult StatementBinder::AddSetCall(Scope& scope, ResolvedCall call) {
           AddColumn(scope, call.function.definition->name, output.type, ColumnKind::kSetCall)
               ->index);
       columns_.back().index = nesting_level;
-      InheritFieldCollations(scan.arguments);
     }
     pending = scope.set_calls.insert(pending, {std::move(scan), static_cast<int>(nesting_level)});
   }

@@ -138,7 +138,6 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, PlanNo
     const bool is_plain = is_in_every_set && key->kind == ExpressionKind::kColumn &&
                           ContainsKind(key, ColumnKind::kPlain, scope.level);
     const ColumnId id = is_plain ? key->index : AddColumn(scope, "?column?", key->type)->index;
-    if (!is_plain) InheritFieldCollations({key});
     grouping.aggregate.keys.push_back({id, key});
     grouping.key_columns.insert(id);
   }

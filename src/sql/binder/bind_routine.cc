@@ -191,7 +191,6 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
     if (!parameter.IsInput()) continue;
     ASSIGN_OR_RETURN(call.inputs.emplace_back(), MakeRoutineInput(parameter, std::move(values)));
   }
-  AddInputFieldCollations(call);
   return call;
 }
 
@@ -223,9 +222,9 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
   if (!call.result.IsRow()) return value;
   Expressions fields;
   for (const DataType& field : call.result.fields) fields.push_back(MakeConstant({}, field.type));
-  const ExpressionPtr row = MakeRow(std::move(fields), call.result.MakeNullRow().AsRecord().names);
   for (const DataType& field : call.result.fields) collations_.push_back(GetCollation(field));
-  PopFieldCollations(row);
+  const ExpressionPtr row =
+      PopFieldCollations(MakeRow(std::move(fields), call.result.MakeNullRow().AsRecord().names));
   (call.routine->returns_set ? columns_[value->index].row : routine_rows_[value]) = row;
   return value;
 }

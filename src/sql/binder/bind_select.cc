@@ -174,12 +174,10 @@ Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, Boun
   for (size_t index = 0; index < node.rows.front().size(); ++index) {
     for (size_t row = 0; row < cells.size(); ++row)
       cells[row] = RefreshParameter(node.rows[row][index]);
-    FieldPaths ascii_only_paths = ListAsciiOnlyFields(cells);
     ASSIGN_OR_RETURN(const Type type, resolver_.CoerceToCommonType(cells, "VALUES"));
     for (size_t row = 0; row < cells.size(); ++row) node.rows[row][index] = std::move(cells[row]);
     const std::string name = fmt::format("column{}", index + 1);
     output.columns.push_back({name, AddColumn(scope, name, type)});
-    columns_.back().ascii_only_paths = std::move(ascii_only_paths);
     node.columns.push_back(output.columns.back().expression->index);
     columns_.back().domain_id = output.columns.back().domain_id =
         FindCommonDomain(values, node.rows.front().size(), index);

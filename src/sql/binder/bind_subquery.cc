@@ -54,7 +54,6 @@ ExpressionResult StatementBinder::AddSubquery(
   info.index = statement_.subqueries.size();
   if (kind == SubqueryKind::kScalar || kind == SubqueryKind::kArray)
     info.domain_id = GetDomainId(*value);
-  InheritFieldCollations({value});
   info.first_reference = first_reference;
   info.end_reference = references_.size();
   statement_.subqueries.push_back({result->index, kind, std::move(bound->plan), std::move(value)});

@@ -46,9 +46,7 @@ Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope,
 
 Collation StatementBinder::GetVariableCollation(size_t parameter_index) const {
   const bool is_ascii_only =
-      std::ranges::any_of(variables_->ascii_only_paths, [&](const std::vector<size_t>& path) {
-        return path.size() == 1 && path[0] == parameter_index;
-      });
+      std::ranges::count(variables_->ascii_only_indexes, parameter_index) > 0;
   return {is_ascii_only ? Collation::Id::kC : Collation::Id::kNone};
 }
 
@@ -86,8 +84,7 @@ bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& na
 }
 
 Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context,
-                                      std::vector<ObjectId>* domain_ids,
-                                      FieldPaths* ascii_only_paths) {
+                                      std::vector<ObjectId>* domain_ids) {
   const auto* select = std::get_if<ast::Select>(&query.body);
   if (select == nullptr || query.invocation != ast::Query::Invocation::kNone ||
       select->items.size() != 1 || select->is_distinct || !select->from.empty() || select->where ||
@@ -102,7 +99,6 @@ Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext
   ASSIGN_OR_RETURN(ExpressionPtr value,
                    binder.BindStandalone(node, {"simple expressions", 0}, nullptr));
   if (domain_ids != nullptr) *domain_ids = binder.GetCastDomainIds();
-  if (ascii_only_paths != nullptr) *ascii_only_paths = binder.ListAsciiOnlyFields(value);
   return binder.GetResolver().CoerceUnknownToText(std::move(value));
 }
 

@@ -131,7 +131,6 @@ ExpressionResult StatementBinder::BindWindowCall(Scope& scope, const ast::Functi
   }
   ExpressionPtr result =
       AddColumn(scope, node.name.name, pending.call.function.result_type, ColumnKind::kWindow);
-  InheritFieldCollations(pending.call.arguments);
   pending.call.column = result->index;
   scope.window_calls.push_back(std::move(pending));
   return result;

@@ -82,11 +82,9 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);
-    FieldPaths ascii_only_paths = columns_[id].ascii_only_paths;
-    if (column.GetImplicitCollation().id > Collation::Id::kDefault) ascii_only_paths.emplace_back();
     result.columns.push_back({std::move(column.name), column.expression->type,
                               columns_[id].table_id, columns_[id].column_number, column.domain_id,
-                              std::move(ascii_only_paths)});
+                              column.GetImplicitCollation().id > Collation::Id::kDefault});
   }
   statement_.root = std::move(query.plan);
   RemoveUnusedRowMarkers(statement_.root);
@@ -206,7 +204,6 @@ ExpressionPtr StatementBinder::AddProjection(const Scope& scope, std::string nam
   ColumnInfo& info = columns_.back();
   if (expression->kind == ExpressionKind::kColumn) CopyOrigin(expression->index, info);
   info.row = FindRowStructure(expression);
-  info.ascii_only_paths = ListAsciiOnlyFields(expression);
   project.columns.push_back({column->index, std::move(expression)});
   return column;
 }
@@ -216,7 +213,6 @@ void StatementBinder::CopyOrigin(ColumnId source, ColumnInfo& target) const {
   target.column_number = columns_[source].column_number;
   target.domain_id = columns_[source].domain_id;
   target.row = columns_[source].row;
-  target.ascii_only_paths = columns_[source].ascii_only_paths;
 }
 
 Status StatementBinder::Materialize(const Scope& scope, BoundQuery& query) {

@@ -18,10 +18,10 @@ namespace snapshard::sql {
 struct ResultColumn {
   std::string name;
   Type type;
-  ObjectId table_id = 0;        // 0 unless it is a plain column of a relation.
-  int16_t column_number = 0;    // 1-based.
-  ObjectId domain_id = 0;       // If it is set, `type` is the domain's base type.
-  FieldPaths ascii_only_paths;  // The column or its fields with DataType::is_ascii_only.
+  ObjectId table_id = 0;       // 0 unless it is a plain column of a relation.
+  int16_t column_number = 0;   // 1-based.
+  ObjectId domain_id = 0;      // If it is set, `type` is the domain's base type.
+  bool is_ascii_only = false;  // As in DataType.
 
   bool operator==(const ResultColumn&) const = default;
 };
@@ -69,11 +69,9 @@ struct BindContext {
 // context.access stay the same.
 Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context);
 // Returns the output of `SELECT expression`, or null for any other query. Fails if the expression
-// needs a plan, as a subquery does. `domain_ids` is as in BindResult, and `ascii_only_paths` gets
-// the fields of a row as in ResultColumn.
+// needs a plan, as a subquery does. `domain_ids` is as in BindResult.
 Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context,
-                                      std::vector<ObjectId>* domain_ids = nullptr,
-                                      FieldPaths* ascii_only_paths = nullptr);
+                                      std::vector<ObjectId>* domain_ids = nullptr);
 // COPY TO is a SELECT; COPY FROM is an INSERT over a SourceScan. It ignores `copy.options`.
 Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context);
 

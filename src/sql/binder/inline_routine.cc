@@ -58,8 +58,8 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
     variables.names.push_back({fmt::format("${}", index + 1)});
     types.insert(types.end(), 2, type.type);
     if (call.is_ascii_only)
-      variables.ascii_only_paths.insert(variables.ascii_only_paths.end(),
-                                        {{2 * index}, {2 * index + 1}});
+      variables.ascii_only_indexes.insert(variables.ascii_only_indexes.end(),
+                                          {2 * index, 2 * index + 1});
     if (routine.is_strict) null_tests.push_back(MakeIsNull(call.inputs[index]));
   }
   const auto bind_body = [&](const AccessContext& access) {

@@ -36,8 +36,6 @@ class StatementBinder {
                                              const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
   const std::vector<ObjectId>& GetCastDomainIds() const { return cast_domain_ids_; }
-  // Returns the fields of `value` with DataType::is_ascii_only, if it is a row or an array of rows.
-  FieldPaths ListAsciiOnlyFields(const ExpressionPtr& value) const;
   void InlineRoutines() { inlines_routines_ = true; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
@@ -56,7 +54,6 @@ class StatementBinder {
     int16_t column_number = 0;
     ObjectId domain_id = 0;
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
-    FieldPaths ascii_only_paths;  // From ListAsciiOnlyFields().
   };
 
   struct ColumnUse {
@@ -157,8 +154,9 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
   ExpressionPtr UseColumn(const NamedExpression& column);
   ExpressionResult BindWholeRow(const Range& range);
-  // Pops the collations of the fields of `row`, a kRow, and keeps them for a field selection.
-  void PopFieldCollations(const ExpressionPtr& row);
+  // Pops the collations of the fields of `row`, a kRow, keeps them for a field selection, and
+  // returns the row that has them.
+  ExpressionPtr PopFieldCollations(ExpressionPtr row);
   // Returns a kRow with the fields of `record`, or null if they are unknown.
   ExpressionPtr FindRowStructure(const ExpressionPtr& record) const;
   // Binds an operand of IN, BETWEEN, CASE or NULLIF. Returns null for a null `expression`.
@@ -365,14 +363,6 @@ class StatementBinder {
   bool IsNewView() const {
     return record_ != nullptr && current_view_ == nullptr && !access_->is_restoring;
   }
-
-  // derive_field_collations.cc
-  // Returns the first result for an element of `operands` that is not empty.
-  FieldPaths ListAsciiOnlyFields(const Expressions& operands) const;
-  // Sets ColumnInfo::ascii_only_paths of the last column, whose rows come from `operands`.
-  void InheritFieldCollations(const Expressions& operands);
-  // Adds the input for DecodeFieldPaths(), if `call` needs it.
-  void AddInputFieldCollations(RoutineCall& call) const;
 
   // bind_ordering.cc
   // Resolves an item of ORDER BY, GROUP BY or DISTINCT ON, which may name or number an output.

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "sql/binder/field_paths.h"
 #include "sql/parser/ast_expression.h"
 #include "sql/types/type.h"
 
@@ -27,7 +26,7 @@ struct VariableNames {
   NameConflictRule conflict_rule = NameConflictRule::kError;
   // By parameter index: an earlier parameter that has the same value under another name.
   std::map<size_t, size_t> aliased_indexes;
-  FieldPaths ascii_only_paths;  // The parameters and their fields with DataType::is_ascii_only.
+  std::vector<size_t> ascii_only_indexes;  // The parameters with DataType::is_ascii_only.
 };
 
 }  // namespace snapshard::sql

@@ -89,6 +89,7 @@ Value DataType::MakeNullRow() const {
   if (!IsRow()) return {};
   Record record{.fields = Row(fields.size())};
   for (const DataType& field : fields) {
+    if (field.is_ascii_only) record.ascii_only_indexes.push_back(record.types.size());
     record.types.push_back(field.type);
     record.names.push_back(field.name);
   }
@@ -102,7 +103,8 @@ DataType DataType::FromRow(Type type, const Value& row) {
   for (size_t index = 0; index < record.types.size(); ++index) {
     result.fields.push_back(
         {.type = record.types[index],
-         .name = record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index]});
+         .name = record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index],
+         .is_ascii_only = std::ranges::binary_search(record.ascii_only_indexes, index)});
   }
   return result;
 }

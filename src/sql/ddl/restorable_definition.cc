@@ -24,7 +24,8 @@ Error RemovePosition(Error error) {
 // Returns an empty string if `node` is supported.
 std::string DescribeUnsupportedNode(const Expression& node, StoredExpressionKind kind) {
   // It has the field names of the time of binding, which SQL cannot express after ALTER TABLE.
-  if (node.kind == ExpressionKind::kRow && !node.value.IsNull()) return "a whole-row reference";
+  if (node.kind == ExpressionKind::kRow && !DescribeRow(node).names.empty())
+    return "a whole-row reference";
   if (node.kind == ExpressionKind::kCall && node.function.definition->name == kRecordFieldFunction)
     return "a field of a computed record";
   // A restore assigns other OIDs, which changes the result for existing rows. A default affects

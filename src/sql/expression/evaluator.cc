@@ -321,13 +321,8 @@ class Evaluator {
     Row values(node.arguments.size());
     if (!EvaluateArguments(node, values)) return false;
     if (node.kind == kArray) return Store(MakeArray(std::move(values)), result);
-    Record record{.fields = std::move(values)};
-    for (const ExpressionPtr& field : node.arguments) record.types.push_back(field->type);
-    if (!node.value.IsNull()) {
-      for (const Value& name : node.value.AsArray().elements) {
-        record.names.emplace_back(name.AsString());
-      }
-    }
+    Record record = DescribeRow(node);
+    record.fields = std::move(values);
     return Store(MakeRecord(std::move(record)), result);
   }
 

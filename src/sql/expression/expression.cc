@@ -113,6 +113,8 @@ bool IsWellFormed(const Expression& node) {
       std::ranges::count(node.arguments, nullptr) > 0) {
     return false;
   }
+  if (node.kind == kRow && node.value.GetKind() == ValueKind::kRecord)
+    return node.value.AsRecord().fields.size() == node.arguments.size();
   if (node.kind == kRow && !node.value.IsNull()) {
     return node.value.GetKind() == ValueKind::kArray &&
            node.value.AsArray().elements.size() == node.arguments.size();
@@ -253,6 +255,29 @@ ExpressionPtr MakeRow(std::vector<ExpressionPtr> fields, std::span<const std::st
                          .type = TypeId::kRecord,
                          .value = names.empty() ? Value() : Value::FromArray(std::move(names)),
                          .arguments = std::move(fields)});
+}
+
+ExpressionPtr CollateRow(const Expression& row, std::vector<size_t> ascii_only_indexes) {
+  Record description = DescribeRow(row);
+  description.fields.resize(row.arguments.size());
+  description.ascii_only_indexes = std::move(ascii_only_indexes);
+  Expression node = row;
+  node.value = Value::FromRecord(std::move(description));
+  return MakeExpression(std::move(node));
+}
+
+// `value` is NULL, an array of the names, or a record of NULLs with the names and the collations.
+Record DescribeRow(const Expression& row) {
+  Record record;
+  for (const ExpressionPtr& field : row.arguments) record.types.push_back(field->type);
+  if (row.value.GetKind() == ValueKind::kRecord) {
+    record.names = row.value.AsRecord().names;
+    record.ascii_only_indexes = row.value.AsRecord().ascii_only_indexes;
+  } else if (!row.value.IsNull()) {
+    for (const Value& name : row.value.AsArray().elements)
+      record.names.emplace_back(name.AsString());
+  }
+  return record;
 }
 
 std::vector<ExpressionPtr> SplitConjuncts(const ExpressionPtr& predicate) {

@@ -42,7 +42,7 @@ enum class ExpressionKind : uint8_t {
   kAny,
   kAll,
   kArray,     // The elements.
-  kRow,       // The fields. `value` is NULL, or an array of their names.
+  kRow,       // The fields. `value` has the rest, for DescribeRow().
   kLet,       // [value, body]: evaluates `value` once, for the kLetValue nodes of `body`.
   kLetValue,  // The value of the innermost kLet whose body contains this node.
 };
@@ -131,6 +131,10 @@ ExpressionPtr MakeOr(std::vector<ExpressionPtr> operands);
 // `field_names` is empty or has one name per field.
 ExpressionPtr MakeRow(std::vector<ExpressionPtr> fields,
                       std::span<const std::string> field_names = {});
+// Returns `row`, a kRow, with Record::ascii_only_indexes. Requires cluster version 6.
+ExpressionPtr CollateRow(const Expression& row, std::vector<size_t> ascii_only_indexes);
+// Returns the result of a kRow without Record::fields.
+Record DescribeRow(const Expression& row);
 
 // The operands of an AND, or else the predicate itself. None for a null pointer or TRUE.
 std::vector<ExpressionPtr> SplitConjuncts(const ExpressionPtr& predicate);

@@ -51,14 +51,13 @@ Error MakeNoHandlerError(std::string_view statement) {
 
 // A row of NULLs stands in for a missing one.
 Result<TypedValue> GetRow(QueryResult& result, size_t index) {
-  Record record{Row(result.types.size()), result.types, result.names};
+  Record record{Row(result.types.size()), result.types, result.names, result.ascii_only_indexes};
   if (index < result.rows.GetRowCount()) {
     ASSIGN_OR_RETURN(const RowView row, result.rows.GetRow(index));
     std::ranges::copy(row, record.fields.begin());
   }
   ASSIGN_OR_RETURN(Value value, MakeRecord(std::move(record)));
   TypedValue row{std::move(value), TypeId::kRecord};
-  row.ascii_only_paths = result.ascii_only_paths;
   if (index >= result.rows.GetRowCount()) return row;
   if (result.lacks_domains || !result.has_unknown_domains) row.field_domain_ids = result.domain_ids;
   row.may_copy_variable = result.reads_domain_variable;
@@ -67,9 +66,7 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
 
 TypedValue GetField(const TypedValue& row, size_t index) {
   if (row.value.IsNull() || index >= row.value.AsRecord().fields.size()) return {};
-  return {.value = row.value.AsRecord().fields[index],
-          .type = row.value.AsRecord().types[index],
-          .ascii_only_paths = SelectFieldPaths(row.ascii_only_paths, index)};
+  return {row.value.AsRecord().fields[index], row.value.AsRecord().types[index]};
 }
 
 // Returns the first column of the row at `index`.
@@ -121,7 +118,7 @@ class Interpreter {
       CO_RETURN_IF_ERROR(RecordDomains(type));
       variables_.Declare(
           index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? GetResultType() : type);
-      if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs, input_index++));
+      if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
     }
     for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size();
          index += 2)
@@ -405,9 +402,7 @@ class Interpreter {
     const Row& elements = array.value.AsArray().elements;
     const LoopOrigin origin{variables_.GetType(loop.targets[0].variable), catalog_};
     for (size_t index = 0; index < elements.size() && flow_ == Flow::kNext; ++index) {
-      TypedValue element{.value = elements[index],
-                         .type = array.type.GetElementType(),
-                         .ascii_only_paths = array.ascii_only_paths};
+      TypedValue element{elements[index], array.type.GetElementType()};
       CO_RETURN_IF_ERROR(AssignLoopTargets(loop, std::move(element), origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
@@ -698,11 +693,7 @@ class Interpreter {
   Task<Result<TypedValue>> Evaluate(QueryIndex index) {
     QueryRequest request{.index = index, .inputs = GetInputs(index), .max_row_count = 2};
     if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs)) {
-      FieldPaths ascii_only_paths;
-      if (expression->type.id == TypeId::kRecord)
-        ascii_only_paths = host_.ListAsciiOnlyFields(index, request.inputs);
       CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*expression, request.inputs));
-      value.ascii_only_paths = std::move(ascii_only_paths);
       if (expression->kind == ExpressionKind::kRow && !MayReadFields(request)) {
         value.field_domain_ids = std::span<const ObjectId>();
         value.may_copy_variable =
@@ -759,14 +750,10 @@ class Interpreter {
   }
 
   // All rows have the type `record`, so the binder has not checked their fields.
-  Status AssignInput(VariableIndex index, RowView inputs, size_t input_index) {
+  Status AssignInput(VariableIndex index, const Value& value) {
     const DataType& type = variables_.GetType(index);
-    RETURN_IF_ERROR(CheckFieldCount(inputs[input_index], type));
-    TypedValue input{inputs[input_index], type.type.WithoutModifier()};
-    if (type.type.Is(TypeId::kRecord) && !routine_.IsTrigger() &&
-        std::ssize(inputs) > std::ranges::count_if(routine_.parameters, &RoutineParameter::IsInput))
-      input.ascii_only_paths = SelectFieldPaths(DecodeFieldPaths(inputs.back()), input_index);
-    return Assign({index}, input);
+    RETURN_IF_ERROR(CheckFieldCount(value, type));
+    return Assign({index}, {value, type.type.WithoutModifier()});
   }
 
   static Status CheckFieldCount(const Value& value, const DataType& type) {

@@ -29,8 +29,8 @@ struct QueryResult {
   bool returns_rows = false;
   std::vector<std::string> names;
   std::vector<Type> types;
-  std::vector<ObjectId> domain_ids;  // As in ResultColumn.
-  FieldPaths ascii_only_paths;       // As in ResultColumn, after the column's index.
+  std::vector<ObjectId> domain_ids;        // As in ResultColumn.
+  std::vector<size_t> ascii_only_indexes;  // The columns with ResultColumn::is_ascii_only.
   RowBuffer rows;
   uint64_t row_count = 0;                       // Returned or modified.
   std::vector<size_t> output_argument_indexes;  // As in BindResult.
@@ -57,9 +57,6 @@ class ProgramHost {
   // Returns the only output of the query as an expression over `inputs`, or null if the query needs
   // RunQuery().
   virtual ExpressionPtr FindExpression(QueryIndex index, const QueryInputs& inputs) = 0;
-  // Returns TypedValue::ascii_only_paths for the expression that FindExpression() has just
-  // returned.
-  virtual FieldPaths ListAsciiOnlyFields(QueryIndex index, const QueryInputs& inputs) = 0;
 
   // Runs the first of `requests`, and may start the others. Unless the call fails first, those
   // must be its next queries. If the catalog changes before the query starts, it calls

@@ -41,6 +41,7 @@ Result<Value> ConvertRow(const TypedValue& row, const DataType& target, const Ca
     }
     record.types.push_back(field.type.Is(TypeId::kUnknown) ? TypeId::kText : field.type);
     record.names.push_back(field.name);
+    if (field.is_ascii_only) record.ascii_only_indexes.push_back(index);
   }
   return MakeRecord(std::move(record));
 }
@@ -119,7 +120,7 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
                                 const QueryInputs& inputs) {
   VariableNames result{.first_expanded_index = query.references.size(),
                        .conflict_rule = program.conflict_rule,
-                       .ascii_only_paths = inputs.ascii_only_paths};
+                       .ascii_only_indexes = inputs.ascii_only_indexes};
   std::map<std::pair<VariableIndex, std::string_view>, size_t> first_indexes;
   for (const Reference& reference : query.references) {
     const size_t index = result.names.size();
@@ -133,18 +134,18 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
   return result;
 }
 
-FieldPaths Variables::ListAsciiOnlyPaths(const Target& target) const {
+bool Variables::IsAsciiOnly(const Target& target) const {
   const Slot& slot = slots_[target.variable];
-  if (slot.type.type.id != TypeId::kRecord)
-    return FieldPaths(target.field.empty() && (is_ascii_call_ || slot.type.is_ascii_only) ? 1 : 0);
+  if (target.field.empty()) return is_ascii_call_ || slot.type.is_ascii_only;
   if (!slot.type.fields.empty()) {
-    if (target.field.empty()) return sql::ListAsciiOnlyPaths(slot.type);
-    const auto field = std::ranges::find(slot.type.fields, target.field, &DataType::name);
-    return field == slot.type.fields.end() ? FieldPaths() : sql::ListAsciiOnlyPaths(*field);
+    return std::ranges::any_of(slot.type.fields, [&](const DataType& field) {
+      return field.is_ascii_only && field.name == target.field;
+    });
   }
-  if (target.field.empty()) return slot.ascii_only_paths;
-  if (slot.ascii_only_paths.empty() || slot.value.GetKind() != ValueKind::kRecord) return {};
-  return SelectFieldPaths(slot.ascii_only_paths, FindField(slot.value.AsRecord(), target.field));
+  if (slot.value.GetKind() != ValueKind::kRecord) return false;
+  const Record& row = slot.value.AsRecord();
+  return std::ranges::any_of(row.ascii_only_indexes,
+                             [&](size_t index) { return FindField(row, target.field) == index; });
 }
 
 TypedValue Variables::Read(const Target& target) const {
@@ -177,7 +178,6 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                        variable.name);
     ASSIGN_OR_RETURN(slot.value, ConvertValue(value, slot.type, catalog, context));
     slot.former_row.reset();
-    slot.ascii_only_paths = value.ascii_only_paths;
     return {};
   }
   const Type type = Read(target).type;
@@ -295,8 +295,7 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   inputs.types.reserve(query.references.size());
   for (const Reference& reference : query.references) {
     TypedValue input = Read(reference.target);
-    AppendFieldPaths(inputs.values.size(), ListAsciiOnlyPaths(reference.target),
-                     inputs.ascii_only_paths);
+    if (IsAsciiOnly(reference.target)) inputs.ascii_only_indexes.push_back(inputs.values.size());
     inputs.values.push_back(std::move(input.value));
     inputs.types.push_back(input.type);
   }
@@ -306,7 +305,7 @@ QueryInputs Variables::GetInputs(const Query& query) const {
     for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size();
          ++field_index) {
       if (type.fields[field_index].is_ascii_only)
-        inputs.ascii_only_paths.push_back({inputs.values.size()});
+        inputs.ascii_only_indexes.push_back(inputs.values.size());
       inputs.values.emplace_back();
       inputs.types.push_back(type.fields[field_index].type);
       ast::NameList& names = inputs.expanded_names.emplace_back(reference.names);
@@ -317,18 +316,17 @@ QueryInputs Variables::GetInputs(const Query& query) const {
                                                      : inputs.values[index];
     if (row.GetKind() != ValueKind::kRecord) continue;
     const Record& record = row.AsRecord();
-    const FieldPaths row_paths = ListAsciiOnlyPaths(reference.target);
     for (size_t field_index = 0; field_index < record.names.size(); ++field_index) {
-      AppendFieldPaths(inputs.values.size(), SelectFieldPaths(row_paths, field_index),
-                       inputs.ascii_only_paths);
+      if (IsAsciiOnly({reference.target.variable, record.names[field_index]}))
+        inputs.ascii_only_indexes.push_back(inputs.values.size());
       inputs.values.push_back(record.fields[field_index]);
       inputs.types.push_back(record.types[field_index]);
       inputs.expanded_names.emplace_back(reference.names).push_back(record.names[field_index]);
     }
   }
   if (!transition_tables_.values.empty()) {
-    for (const std::vector<size_t>& path : transition_tables_.ascii_only_paths)
-      inputs.ascii_only_paths.push_back({inputs.values.size() + path[0]});
+    for (const size_t index : transition_tables_.ascii_only_indexes)
+      inputs.ascii_only_indexes.push_back(inputs.values.size() + index);
     std::ranges::copy(transition_tables_.values, std::back_inserter(inputs.values));
     std::ranges::copy(transition_tables_.types, std::back_inserter(inputs.types));
     std::ranges::copy(transition_tables_.expanded_names, std::back_inserter(inputs.expanded_names));
@@ -346,7 +344,7 @@ void Variables::AddTransitionTable(const std::string& name, const Value& rows,
   add_input({"", name}, rows, Type::ArrayOf(TypeId::kRecord));
   for (const DataType& field : row_type.fields) {
     if (field.is_ascii_only)
-      transition_tables_.ascii_only_paths.push_back({transition_tables_.values.size()});
+      transition_tables_.ascii_only_indexes.push_back(transition_tables_.values.size());
     add_input({"", name, field.name}, {}, field.type);
   }
 }

@@ -15,8 +15,6 @@ struct TypedValue {
   // Any field can also be a variable of a domain. Such a value satisfies all checks, but can be
   // NULL after an outer join or lag().
   bool may_copy_variable = false;
-  // The fields with DataType::is_ascii_only, of a row or of each row of an array.
-  FieldPaths ascii_only_paths;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
@@ -35,7 +33,7 @@ struct QueryInputs {
   Row values;
   std::vector<Type> types;
   std::vector<ast::NameList> expanded_names;  // The fields for which each `name.*` stands.
-  FieldPaths ascii_only_paths;                // As in VariableNames.
+  std::vector<size_t> ascii_only_indexes;     // As in VariableNames.
 
   // Whether the query may depend on the columns of a row type through its inputs.
   bool HasRows() const { return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0; }
@@ -92,11 +90,9 @@ class Variables {
     std::unique_ptr<FormerRow> former_row;
     // While its row type is dropped and has no successor: the last catalog that had it.
     std::shared_ptr<const Catalog> type_catalog;
-    FieldPaths ascii_only_paths;  // Of a `record`, as in TypedValue.
   };
 
-  // Returns the parts of `target` with DataType::is_ascii_only.
-  FieldPaths ListAsciiOnlyPaths(const Target& target) const;
+  bool IsAsciiOnly(const Target& target) const;
 
   const Program& program_;
   std::vector<Slot> slots_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/cluster_version.h"
 #include "common/preemptible_copy.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
@@ -29,6 +30,7 @@ enum class Tag : uint8_t {
   kRecord,          // vector<Value>, vector<Type>, vector<string>
   kNamedOid,        // uint32_t, string
   kCaselessString,  // string
+  kCollatedRecord,  // As kRecord, and vector<size_t>. Since cluster version 6.
 };
 
 constexpr size_t kElementCost = 8;  // For AddWork().
@@ -66,6 +68,13 @@ void EncodeArray(const Array& array, Encoder& encoder) {
   }
 }
 
+void EncodeRecord(const Record& record, Encoder& encoder) {
+  const bool is_collated = !record.ascii_only_indexes.empty() && GetActiveClusterVersion() >= 6;
+  encoder.Write(is_collated ? Tag::kCollatedRecord : Tag::kRecord);
+  encoder.Write(std::tie(record.fields, record.types, record.names));
+  if (is_collated) encoder.Write(record.ascii_only_indexes);
+}
+
 [[gnu::noinline]] Value DecodeUncommonValue(Tag tag, Decoder& decoder) {
   switch (tag) {
     case Tag::kLongNumeric:
@@ -87,10 +96,12 @@ void EncodeArray(const Array& array, Encoder& encoder) {
       auto [lower_bound, elements] = decoder.Read<std::pair<int32_t, Row>>();
       return Value::FromArray(std::move(elements), lower_bound);
     }
-    case Tag::kRecord: {
+    case Tag::kRecord:
+    case Tag::kCollatedRecord: {
       Record record;
       auto fields = std::tie(record.fields, record.types, record.names);
       decoder.Read(fields);
+      if (tag == Tag::kCollatedRecord) decoder.Read(record.ascii_only_indexes);
       if (record.types.size() != record.fields.size()) break;
       if (!record.names.empty() && record.names.size() != record.fields.size()) break;
       return Value::FromRecord(std::move(record));
@@ -240,8 +251,7 @@ void Value::EncodeTo(Encoder& encoder) const {
     case ValueKind::kArray:
       return EncodeArray(AsArray(), encoder);
     case ValueKind::kRecord:
-      encoder.Write(Tag::kRecord);
-      return encoder.Write(std::tie(AsRecord().fields, AsRecord().types, AsRecord().names));
+      return EncodeRecord(AsRecord(), encoder);
     case ValueKind::kNamedOid:
       return encoder.Write(
           std::tuple(Tag::kNamedOid, static_cast<uint32_t>(AsInteger()), AsString()));

@@ -191,11 +191,15 @@ struct Array {
   int32_t lower_bound = 1;
 };
 
-// An anonymous row. It carries its field types and names, which a Type cannot express.
+// An anonymous row. It carries the types, names and collations of its fields, which a Type cannot
+// express.
 struct Record {
   std::vector<Value> fields;
   std::vector<Type> types;
   std::vector<std::string> names;  // Empty for "f1", "f2", ...
+  // The fields whose collation limits letter case to ASCII, ascending. Only `record` variables use
+  // them, so comparisons ignore them. They are encoded from cluster version 6 on.
+  std::vector<size_t> ascii_only_indexes;
 };
 
 }  // namespace snapshard::sql

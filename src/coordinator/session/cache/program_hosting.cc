@@ -60,7 +60,7 @@ sql::program::QueryResult CreateQueryResult(const ResultDescription* description
   if (!result.returns_rows || !request.keeps_rows) return result;
   result.types = description->types;
   result.domain_ids = description->domain_ids;
-  result.ascii_only_paths = description->ascii_only_paths;
+  result.ascii_only_indexes = description->ascii_only_indexes;
   for (const pgwire::FieldDescription& field : description->fields)
     result.names.push_back(field.name);
   result.rows = sql::RowBuffer(result.types.size(), memory_budget_bytes);

@@ -33,8 +33,8 @@ CompiledRoutine::CachedQuery& CompiledRoutine::GetCachedQuery(
     sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
   CachedQuery& cached = queries_[index];
   if (cached.expanded_names != inputs.expanded_names ||
-      cached.ascii_only_paths != inputs.ascii_only_paths)
-    cached = {inputs.expanded_names, inputs.ascii_only_paths};
+      cached.ascii_only_indexes != inputs.ascii_only_indexes)
+    cached = {inputs.expanded_names, inputs.ascii_only_indexes};
   return cached;
 }
 
@@ -65,11 +65,10 @@ const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
   const sql::VariableNames names = ListVariableNames(program_, query, inputs);
   // After an error, the query's run reports it. Other sessions can run during the binding.
   std::vector<ObjectId> domain_ids;
-  sql::FieldPaths ascii_only_paths;
   const auto result = sql::BindSimpleQuery(
       *node,
       {.catalog = *catalog, .access = access, .parameter_types = inputs.types, .variables = &names},
-      &domain_ids, &ascii_only_paths);
+      &domain_ids);
   std::vector<ObjectId> grant_ids;
   sql::ExpressionPtr expression =
       result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result) &&
@@ -78,10 +77,9 @@ const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
           : nullptr;
   std::vector<BoundExpression>& expressions = GetCachedQuery(index, inputs).expressions;
   if (expressions.size() == kMaxExpressionCount) expressions.pop_back();
-  return *expressions.insert(
-      expressions.begin(),
-      {catalog, access, inputs.types, std::move(expression), std::move(domain_ids),
-       std::move(grant_ids), std::move(ascii_only_paths)});
+  return *expressions.insert(expressions.begin(),
+                             {catalog, access, inputs.types, std::move(expression),
+                              std::move(domain_ids), std::move(grant_ids)});
 }
 
 std::shared_ptr<CallProfile> CompiledRoutine::GetProfile(

@@ -17,7 +17,6 @@ class CompiledRoutine {
     // These are as in sql::BindResult.
     std::vector<ObjectId> domain_ids;
     std::vector<ObjectId> function_grant_ids;
-    sql::FieldPaths ascii_only_paths;  // From sql::BindSimpleQuery().
   };
 
   // May suspend a computation, as AddWork() does.
@@ -54,7 +53,7 @@ class CompiledRoutine {
   struct CachedQuery {
     // The other members are valid only for these two.
     std::vector<sql::ast::NameList> expanded_names;
-    sql::FieldPaths ascii_only_paths;
+    std::vector<size_t> ascii_only_indexes;
     std::shared_ptr<ParsedStatement> statement;
     std::vector<BoundExpression> expressions;
   };

@@ -72,8 +72,7 @@ std::shared_ptr<const ResultDescription> ResultDescription::Create(
     std::span<const sql::ResultColumn> columns) {
   auto description = std::make_shared<ResultDescription>();
   for (const sql::ResultColumn& column : columns) {
-    sql::AppendFieldPaths(description->types.size(), column.ascii_only_paths,
-                          description->ascii_only_paths);
+    if (column.is_ascii_only) description->ascii_only_indexes.push_back(description->types.size());
     description->types.push_back(column.type);
     description->domain_ids.push_back(column.domain_id);
     description->fields.push_back({.name = column.name,

@@ -34,8 +34,8 @@ struct ResultDescription {
   bool HasSameNamesAndTypes(const ResultDescription& other) const;
 
   std::vector<sql::Type> types;
-  std::vector<ObjectId> domain_ids;  // As in sql::ResultColumn.
-  sql::FieldPaths ascii_only_paths;  // As in ResultColumn, after the column's index.
+  std::vector<ObjectId> domain_ids;        // As in sql::ResultColumn.
+  std::vector<size_t> ascii_only_indexes;  // The columns with ResultColumn::is_ascii_only.
   std::vector<pgwire::FieldDescription> fields;
 };
 

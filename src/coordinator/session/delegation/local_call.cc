@@ -101,10 +101,6 @@ class LocalFrame final : public sql::program::ProgramHost {
                ? expression
                : nullptr;
   }
-  sql::FieldPaths ListAsciiOnlyFields(QueryIndex index, const QueryInputs& inputs) override {
-    return routine_.FindExpression(index, inputs, GetCatalog(), GetAccessContext())
-        .ascii_only_paths;
-  }
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
                                      absl::FunctionRef<bool()> /*update_inputs*/) override {
     return session_.RunQuery(routine_, requests[0]);

@@ -176,12 +176,6 @@ bool RoutineFrame::HasLatestGrants(std::span<const ObjectId> grant_ids) {
              GetCatalog()->GetVersion();
 }
 
-sql::FieldPaths RoutineFrame::ListAsciiOnlyFields(sql::program::QueryIndex index,
-                                                  const sql::program::QueryInputs& inputs) {
-  return routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext())
-      .ascii_only_paths;
-}
-
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
   expression_catalog_ = GetCatalog();

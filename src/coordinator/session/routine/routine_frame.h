@@ -35,8 +35,6 @@ class RoutineFrame final : private sql::program::ProgramHost {
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
   bool IsAsciiCall() const override { return is_ascii_call_; }
   Status RecordDomainUse(ObjectId domain_id) override;
-  sql::FieldPaths ListAsciiOnlyFields(sql::program::QueryIndex index,
-                                      const sql::program::QueryInputs& inputs) override;
   sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
                                     const sql::program::QueryInputs& inputs) override;
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
