@@ -48,6 +48,8 @@ struct PlanInspector {
   // `precedes_request` is true within the input of a RemoteApply.
   void InspectNode(const PhysicalNode& node, bool precedes_request) {
     const physical::RemoteCall* call = FindRemoteCall(node);
+    has_search |= std::holds_alternative<physical::Scan>(node.operation) ||
+                  std::holds_alternative<physical::FindConflict>(node.operation);
     has_read_request |= call != nullptr && !call->acquires_locks;
     has_other_session_use |= std::holds_alternative<physical::VirtualTableScan>(node.operation);
     if (const auto* scan = std::get_if<physical::FunctionScan>(&node.operation)) {
@@ -80,6 +82,7 @@ struct PlanInspector {
     }
   }
 
+  bool has_search = false;
   bool has_read_request = false;
   bool reads_clock = false;
   bool uses_sequences = false;
@@ -213,6 +216,8 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
                                !inspector.reads_clock &&
                                std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
   return {.allows_early_successor = true,
+          .inserts_without_reads =
+              !inspector.has_search && !inspector.has_read_request && plan.triggers.calls.empty(),
           .can_start_early = can_start_early,
           .is_single_round = can_start_early && IsSingleRound(plan)};
 }

@@ -15,7 +15,10 @@ struct PhysicalNode;
 struct RequestPattern {
   // It waits for all its locks, and does not use the session after its last request.
   bool allows_early_successor = false;
-  // Also, every request acquires locks, and it does not use the session at all.
+  // With that: it searches no table, so only its catalog depends on its snapshot. It may draw
+  // values from sequences.
+  bool inserts_without_reads = false;
+  // With `allows_early_successor`: every request acquires locks, and it does not use the session.
   bool can_start_early = false;
   // Also, no request depends on the result of another.
   bool is_single_round = false;

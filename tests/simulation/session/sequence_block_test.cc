@@ -62,6 +62,33 @@ TEST_F(SequenceBlockTest, LeavesNoGapBesideOtherOperations) {
   }
 }
 
+TEST_F(SequenceBlockTest, ReadCommittedInsertTakesTwoRoundTrips) {
+  constexpr Duration kRoundTrip = 10ms;
+  constexpr std::string_view kInsert = "INSERT INTO orders (account_id) VALUES (1) RETURNING id";
+  RunSuccessfully(*client_,
+                  "CREATE TABLE orders (id bigint PRIMARY KEY DEFAULT nextval('numbers'), "
+                  "account_id bigint REFERENCES accounts)");
+  ExpectValues(1, 200);
+  RunSuccessfully(*client_, fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}", kInsert));
+  cluster_.GetNode(GetCoordinatorId(0)).GetHost().extra_delay = kRoundTrip;
+  for (int value = 202; value < 210; ++value) {
+    const Duration start_time = simulation_.GetTime();
+    EXPECT_EQ(client_->RunQuery(kInsert), fmt::format("{};INSERT 0 1;Z;", value));
+    EXPECT_LT(simulation_.GetTime() - start_time, 3 * kRoundTrip);
+  }
+}
+
+TEST_F(SequenceBlockTest, ReadCommittedInsertUsesTheLatestCatalog) {
+  constexpr std::string_view kInsert =
+      "INSERT INTO orders VALUES (nextval('numbers')) RETURNING id";
+  RunSuccessfully(*client_, "CREATE TABLE orders (id bigint PRIMARY KEY)");
+  RunSuccessfully(*client_, fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}", kInsert));
+  // The schema with the role's name precedes `public` in the search path.
+  RunSuccessfully(*other_client_,
+                  "CREATE SCHEMA snapshard; CREATE SEQUENCE snapshard.numbers START 70");
+  EXPECT_EQ(client_->RunQuery(kInsert), "70;INSERT 0 1;Z;");
+}
+
 TEST_F(SequenceBlockTest, EndsAtTheMaximum) {
   RunSuccessfully(*client_, "ALTER SEQUENCE numbers MAXVALUE 5000");
   ExpectValues(1, 5000);

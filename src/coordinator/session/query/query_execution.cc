@@ -371,8 +371,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
 
 bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan) {
   // No table lock tells the loop that a view's result type is about to change.
-  return plan.locks_all_reads && !plan.has_ordered_locks && !plan.has_non_waiting_lock &&
-         plan.view_ids.empty() &&
+  return (plan.locks_all_reads || plan.request_pattern.inserts_without_reads) &&
+         !plan.has_ordered_locks && !plan.has_non_waiting_lock && plan.view_ids.empty() &&
          session.block.CanUseCachedSnapshot(sql::GetTableAccesses(*plan.plan)) &&
          plan.IsValidFor(session.block.GetCatalog(), session.GetAccessContext());
 }
