@@ -40,6 +40,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Urgent commits for the holders of hot rows](urgent-commits.md)
 - [Fewer snapshots at READ COMMITTED](validated-reads.md)
 - [The manager with 96 coordinators](manager-fan-out.md)
+- [Fewer sequential round trips](fewer-round-trips.md)
 - [One owner for snapshots, failures and undo](transaction-layer.md)
 - [An independent review of that layer](transaction-layer-review.md)
 - [Reservable columns](reservable-columns.md)
