@@ -1,5 +1,7 @@
 # Turns and log batches on a time grid
 
+[The last section](#the-grid-uses-only-spare-latency) changes the turn period and the rule for when the grid applies.
+
 ## Problem
 
 Below saturation, a transaction cost 1,000 to 1,400 us of CPU time, against 268 us on saturated hosts. It caused 21 to 23 wake-ups, and a log batch held one or two entries.
@@ -87,3 +89,53 @@ The final rules ran only on B: **774, 722 and 776 us against 1,067, 1,074 and 1,
 
 Switches and wake-ups are still a third of the samples, and each further saving costs latency. Fewer active loops are the largest remaining gain, and need sessions that can move.
 The grid does nothing at saturation, so the highest sustained rate needs less work per request.
+
+## The grid uses only spare latency
+
+The rules above had three faults. They missed the target of 0.65 times the CPU time of 0.5.0. They delayed a batch job that sent less than an eighth of a loop's requests, and every client of the other loops.
+And they added latency where there was none to spare: 4 ms to a transfer of 27 ms over delayed links, although the main figure is a rate within 50 ms.
+
+The [suspected rise of the median by 34 to 47%](full-size-0.6.md) was not confirmed. With both releases on the same separate machines at the same time, and so with equal steal, the transfer p50 was 103 against 104 ms, and 72 against 74 ms.
+But the grid saved only 3% of the CPU time there.
+
+### Each rule by itself
+
+Machine A, medians of two seconds of one run with temporary switches:
+
+| Turn grid | Batch grid | us per commit | Transfer p50, ms | p99, ms |
+|---|---|--:|--:|--:|
+| None | None | 1,239 | 7.7 | 16.7 |
+| 0.5 ms | None | 1,185 | 9.7 | 14.8 |
+| None | 7.5 ms | 910 | 11.0 | 16.6 |
+| 0.5 ms | 5 ms | 862 | 11.3 | 15.0 |
+| 0.5 ms | 7.5 ms | 774 | 12.7 | 17.1 |
+| **0.75 ms** | **7.5 ms** | 656 | 14.1 | 18.7 |
+| 1 ms | 7.5 ms | 598 | 16.5 | 21.2 |
+
+The same series with delayed links and with 2 loops lost a quarter of the cores to other tenants, and is not usable. In it, no grid was no faster than the grid.
+
+**Sessions still cannot move between loops.** A period of 0.75 ms saves 15% for 1.4 ms, and 2 loops in place of 8 saved 16% for 1.5 ms. Both make fewer, larger turns.
+A move would have to preserve the order of a connection's transaction IDs and notifications, its process ID, its sequence values and the result types of its prepared statements. The two gains were not measured together.
+
+### The veto
+
+A loop now [vetoes the grid](../src/runtime/README.md#pacing) when one client sends requests without a pause, or when transactions take over 25 ms. The veto travels like the request, and overrides it in the data groups.
+
+| Alternative | Why not |
+|---|---|
+| Mark a batch job's commits as urgent | It would also make the members busy-poll, and does nothing for slow transactions |
+| Take a transaction's start from the client's last pause | A pool that reuses a connection soon would chain two transactions into a slow one. The session reports the end instead |
+| A shorter batch grid for slow transactions | A third state, for a part of the 3% on separate machines |
+
+One run each on machine A, with the committed compiler profile. The figures of 0.5.0 and of the earlier rules are those above, so they did not alternate with these.
+
+| | 0.5.0 | Earlier rules | With the veto |
+|---|---|---|---|
+| us per commit | 1,365 to 1,428 | 918 to 1,039 | 828 |
+| Transfer p50; p99, ms | 7.9 to 8.8; 14.8 to 18.4 | 12.2 to 13.4; 17.4 to 18.4 | 15.0; 20.0 |
+| With 2 ms round trips: us; p50, ms | 1,332 to 1,418; 26.9 | 915 to 937; 31.0 | 1,355; 27.1 |
+
+**The price** is the last row: with slow transactions, or beside one batch job, the whole cluster uses as much CPU time as 0.5.0. That includes interactive clients on the reference layout.
+On 12 cores of an overloaded machine, with medians of 29 to 79 ms, the new rules took 471, 507 and 500 us against 393, 446 and 436 us of 0.5.0, at a p50 of 42, 29 and 38 against 79, 40 and 48 ms.
+
+`BatchPacer`, `WritePacer` and `SerialClientDetector` are still separate from `PacingPolicy`. [Removing `BatchPacer`](roofline.md#options) raised the p99 by a fifth. The removal of the other two was not measured.

@@ -1,5 +1,7 @@
 # What bounds the wallet on one machine
 
+[The last section](#the-highest-rate-within-50-ms-after-050) has the current table. The others are from before release 0.5.0.
+
 The estimate was 80 us of server CPU per transaction, and the first measurement 205 us at 85,000 tps.
 [The changes since](coordinator-cpu.md) gave these medians on an otherwise idle 32-core virtual machine, in us:
 
@@ -63,3 +65,74 @@ replicated flushes in series, and 15 logs share one disk. With 2,048 the coordin
 
 With 203 processes on the machine it reaches about 63,000 tps. The first guess was that the shared disk bounds it, but the profile
 showed the cores: few messages and log rounds share a batch. [The full topology](full-topology-on-one-machine.md) has the figures.
+
+## The highest rate within 50 ms, after 0.5.0
+
+The target was 1.35 times the rate of 0.5.0. **It was missed: no change was kept.** `sustained_rate.py` searches downward from the throughput of a closed loop, so that loop bounds the figure, and was measured in its place.
+The layout is the benchmark's: 4 groups, 2 coordinators with 8 loops each, 4 million accounts, 1,000 interactive TLS clients on 10 threads, and the report repeating.
+The machines were otherwise idle virtual ones with 32 EPYC cores and 512 KiB of second-level cache for each. The compiler profiles were the committed ones. These runs did not verify the answers or the stored data.
+
+**The suspected loss of 6% is not there.** In alternation, runs of 5 s gave 79.6, 80.5, 84.0, 78.8, 79.8, 79.8 and 78.9 thousand/s with 0.5.0, and 79.9, 82.2, 82.4, 75.3, 77.8, 82.9 and 84.6 with 17036ba7.
+The earlier comparisons had CPU steal.
+
+### Where the cores go
+
+17036ba7 at 79,900/s, with a transfer p50 of 20 ms and a p99 of 43 ms. 0.5.0 had the same shares.
+
+| | Threads | Cores | Of which in the kernel | us per commit | Busiest thread | Waiting for a core, cores |
+|---|--:|--:|--:|--:|--:|--:|
+| Coordinators' loops | 16 | 11.3 | 4.1 | 141 | 71% | 1.1 |
+| Load generator | 10 | 6.6 | 3.7 | 82 | 66% | 1.0 |
+| Data primaries' loops | 4 | 3.1 | 0.2 | 38 | **77%** | 0.3 |
+| The report's scans | 32 | 1.5 | 0.1 | 18 | 6% | 1.0 |
+| Data standbys' loops, and write-back | 20 | 1.1 | 0.2 | 14 | 9% | 0.6 |
+| Log flushes | 15 | 0.7 | 0.6 | 8 | 8% | 1.3 |
+| Managers' loops | 3 | 0.5 | 0.2 | 6 | 21% | 0.5 |
+| Others | | 0.6 | | | | |
+| Idle | | 6.6 | | | | |
+
+- **No thread is saturated.** The primaries' loops come closest. Cores are idle because all 1,000 clients wait: a statement takes about 3 ms, since it passes four turns of about 0.7 ms, and a commit about 6 ms. These two are derived from the medians of the transaction types.
+- **The cost of a request depends on the size of its turn.** 2,000 clients gave 111,700/s at 169 us of server CPU and a p99 of 76 ms, with half the reports. 4 loops for each coordinator took 103 us in place of 141, and gave 74,500/s.
+  Those points fit about 80 us for each transaction plus 200 us for each turn of a coordinator. The likely cause is that a turn starts with cold caches; the machines have no counters to show it.
+- **The p99 passes 50 ms through a backlog.** It was 29 to 37 ms at 65,000/s, and 37 to 46 ms in the closed loop, so no stage has a long tail of its own. Near the peak, an open loop cannot make up a slow second.
+  The stores' background threads take 1 to 2.6 cores for 2 to 6 s, about every 13 s, and the worst seconds of a series were 15% below its median. That the two coincide was not traced.
+
+### The limit
+
+| Bound | Arithmetic | Commits/s |
+|---|---|--:|
+| All cores at today's cost | 32 cores / 310 us | 103,000 |
+| Four primaries at today's cost | 4 cores / 38 us | 105,000 |
+| **The target** | 1,000 clients / 9.3 ms | **108,000** |
+| All cores at the cost of 2,000 clients | 32 cores / 238 us | 134,000 |
+| Only the clients' round trips, with OpenSSL on both sides and full turns | 32 cores / (3.4 x 2 x 8.5 to 14 us) | 340,000 to 550,000 |
+
+The target needs shorter turns and cheaper requests together, and each is the other's price. So it needs about a third less work for each request in the coordinators, the primaries and the load generator at once.
+
+### Options
+
+Temporary switches changed at random every second or two of one closed loop, two to four times each, and are not in the history. Differences under 4% are noise.
+
+| Option | Throughput | Verdict |
+|---|--:|---|
+| No report | +2 to +9% | The bound on any gain from a cheaper scan |
+| Scans under `SCHED_IDLE` | +9% | **Rejected.** The scans got 30% less CPU, and an open loop completed 228 reports in place of 350 |
+| Scans on 4 of the cores | +5% | Needs a choice of cores, which a node cannot make on a shared machine. Reports were not counted |
+| Each loop on its own core, and all else on the other cores | +12%; +4% beside `SCHED_IDLE` | The same. The loops alone on fixed cores gained 1% |
+| Resume and write the rings after each input, in place of once in a turn: primaries; coordinators; both | 0; -1 to +2%; -1 to +3% | Dropped |
+| The same in the load generator | -2 to +1% | Dropped |
+| No turn interval; 0.4 ms; 0.8 ms; 1.2 ms | +2 to +5%; +3%; -9%; -16% | Without it, 65,000/s cost 8% more CPU. Unchanged |
+| Spinning through the turn interval | +2% | 50 us more for each commit |
+| Batch interval of at most 1 to 1.5 ms: data; manager | -6 to +1%; +1 to +2% | Unchanged |
+| No `BatchPacer` | -2% | The p99 rose from 38 to 45 ms, so it stays |
+| 80 admissions in a turn, in place of 16 | +4% | Within the noise |
+| 6 loops for each coordinator (one run) | -4% | 8% less CPU |
+| Huge pages for the heap; data in memory (one run each) | -2%; +4% | |
+| B-tree nodes of 1 KiB in the overlay and the row cache (four runs) | +1% | The primaries took 40 us with both, although these trees have a quarter of their profile |
+
+My wrong guess was that a latency-bound closed loop gains from earlier output. It only makes the next stage's turns smaller and dearer.
+
+### What stands in the way
+
+The profile of a coordinator is flat: 37% in the kernel, 12% in OpenSSL, and no function of ours above 2% or source line above 0.5%. No cut of that size passes the noise.
+What remains is to shrink the code that a turn executes, or to make fewer passes through turns, with fewer sequential round trips or pipelined clients.

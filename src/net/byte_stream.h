@@ -69,6 +69,8 @@ class ByteStream : public PausableStream {
   virtual OutputProgress GetOutputProgress() const { return {GetQueuedSize()}; }
   // The payload of a full-sized packet of an established TCP connection, and otherwise 0.
   virtual size_t GetMaxSegmentSize() const { return 0; }
+  // The next reply ends a transaction of the client. Only the loop's pacing depends on it.
+  virtual void RecordTransactionEnd() {}
   // Encrypts all later output and decrypts all later input; earlier output is sent as it is. Writes
   // are queued until the handshake ends, and its failure is reported to HandleClose(). A caller
   // must refuse input that it has received but not consumed, since that was not encrypted.

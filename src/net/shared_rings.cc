@@ -79,15 +79,17 @@ void SharedRing::ReleasePages() {
 void SharedRing::StoreHints(const PacingHints& hints) {
   polling_deadline.store(hints.polling_deadline, std::memory_order_relaxed);
   turn_interval.store(hints.turn_interval, std::memory_order_relaxed);
-  local_grid_deadline.store(hints.local_grid_deadline, std::memory_order_relaxed);
-  remote_grid_deadline.store(hints.remote_grid_deadline, std::memory_order_relaxed);
+  local_grid_request.store(hints.local_grid.request, std::memory_order_relaxed);
+  remote_grid_request.store(hints.remote_grid.request, std::memory_order_relaxed);
+  if (local_grid_veto.load() != hints.local_grid.veto) local_grid_veto = hints.local_grid.veto;
+  if (remote_grid_veto.load() != hints.remote_grid.veto) remote_grid_veto = hints.remote_grid.veto;
 }
 
 PacingHints SharedRing::LoadHints() const {
   return {.polling_deadline = polling_deadline.load(std::memory_order_relaxed),
           .turn_interval = turn_interval.load(std::memory_order_relaxed),
-          .local_grid_deadline = local_grid_deadline.load(std::memory_order_relaxed),
-          .remote_grid_deadline = remote_grid_deadline.load(std::memory_order_relaxed)};
+          .local_grid = {local_grid_request, local_grid_veto},
+          .remote_grid = {remote_grid_request, remote_grid_veto}};
 }
 
 void SharedRings::Unmapper::operator()(SharedRings* rings) const { munmap(rings, sizeof(*rings)); }

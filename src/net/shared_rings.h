@@ -37,10 +37,13 @@ struct SharedRing {
   // The PacingHints of the last write. A release without one of them leaves it zero.
   std::atomic<TimePoint> polling_deadline;
   std::atomic<Duration> turn_interval;
-  std::atomic<TimePoint> local_grid_deadline;
-  std::atomic<TimePoint> remote_grid_deadline;
+  std::atomic<TimePoint> local_grid_request;
+  std::atomic<TimePoint> remote_grid_request;
   alignas(64) std::atomic<uint64_t> read_position;
   std::atomic<bool> is_writer_waiting;
+  // The remaining hints. They share the reader's cache line, so only a change is stored.
+  std::atomic<TimePoint> local_grid_veto;
+  std::atomic<TimePoint> remote_grid_veto;
   alignas(64) std::array<char, kCapacity> bytes;
 };
 

@@ -130,6 +130,10 @@ class TcpStream final : public ByteStream,
     return segment_size;
   }
 
+  void RecordTransactionEnd() override {
+    loop_.GetPacingPolicy().RecordTransactionEnd(GetPacingState(), loop_.GetTurnStartTime());
+  }
+
   void StartTls(const TlsContext& context) override {
     CHECK(!tls_);
     tls_ = std::make_shared<TlsSession>(context, output_);
@@ -199,7 +203,8 @@ class TcpStream final : public ByteStream,
     if (!bytes) return errno == EAGAIN ? void() : Close(errno);
     const std::string_view input = *bytes;
     if (input.empty()) return Close("closed by the peer");
-    if (is_client_) RecordClientRequest();
+    if (is_client_)
+      loop_.GetPacingPolicy().RecordClientRequest(GetPacingState(), loop_.GetTurnStartTime());
     if (!tls_) return DeliverInput(input, {});
     if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
     std::string& plaintext = loop_.GetDecryptionBuffer();
@@ -207,13 +212,6 @@ class TcpStream final : public ByteStream,
     const Status status = tls_->Decrypt(input, plaintext);
     ScheduleOutput();
     DeliverInput(plaintext, status);
-  }
-
-  // Input that follows other input without a reply between them has no think time.
-  void RecordClientRequest() {
-    const TimePoint now = loop_.GetTurnStartTime();
-    loop_.GetPacingPolicy().RecordClientRequest(
-        GetPacingState(), now - std::exchange(reply_time_, std::nullopt).value_or(now));
   }
 
   void DecryptOnWorker(std::string_view input) {
@@ -307,7 +305,7 @@ class TcpStream final : public ByteStream,
     if (state_ != State::kOpen) return;
     if (!std::exchange(is_delivery_check_pending_, true))
       delivery_timer_->Start(kDeliveryCheckInterval);
-    if (is_client_) reply_time_ = loop_.GetTime();
+    if (is_client_) PacingPolicy::RecordClientReply(GetPacingState(), loop_.GetTime());
     TakeWaitingPart();
     EncryptOutput();
     if (const int error = SendOutput()) {
@@ -375,7 +373,6 @@ class TcpStream final : public ByteStream,
   std::list<std::string> waiting_parts_;  // They follow all other output.
   size_t waiting_size_ = 0;
   std::shared_ptr<TlsSession> tls_;
-  std::optional<TimePoint> reply_time_;  // Of the last output to a client, until its next input.
   State state_ = State::kConnecting;
   bool is_client_ = false;
   bool is_peer_loopback_ = false;

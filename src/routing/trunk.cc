@@ -25,9 +25,11 @@ struct Reset {
 };
 struct Ping {};
 struct Pong {};
-// A coordinator of the sender's host runs its turns on the grid (see PacingPolicy).
+// A coordinator of the sender's host requests the grid, or vetoes it (see PacingPolicy).
 struct GridHint {
+  bool is_veto = false;
   SNAPSHARD_ADDED_IN(6)
+  SNAPSHARD_FIELDS(is_veto)
 };
 using Frame = std::variant<Payload, Open, Reset, Ping, Pong, GridHint>;
 
@@ -125,8 +127,10 @@ void Trunk::HandleMessage(std::string_view message) {
                                std::move(open.destination));
       },
       [this](Reset& reset) { ResetCircuit(reset.circuit_id); },
-      [this](GridHint&) {
-        pacing_policy_.RecordPeerHints({.remote_grid_deadline = TimePoint::max()}, loop_.GetTime());
+      [this](GridHint& hint) {
+        PacingHints hints;
+        (hint.is_veto ? hints.remote_grid.veto : hints.remote_grid.request) = TimePoint::max();
+        pacing_policy_.RecordPeerHints(hints, loop_.GetTime());
       },
       [this](Ping&) {
         Send(Pong());
@@ -174,12 +178,13 @@ void Trunk::WriteWhenAllowed() {
 
 // A remote deadline is not passed on, or two hosts would extend each other's forever.
 void Trunk::SendGridHint(TimePoint now) {
-  if (now >= pacing_policy_.GetHints().local_grid_deadline || now < next_grid_hint_time_ ||
+  const GridDeadlines& deadlines = pacing_policy_.GetHints().local_grid;
+  if (now >= std::max(deadlines.request, deadlines.veto) || now < next_grid_hint_time_ ||
       GetActiveClusterVersion() < GridHint::kAddedInVersion) {
     return;
   }
   next_grid_hint_time_ = now + kGridHintInterval;
-  Send(GridHint());
+  Send(GridHint{.is_veto = now < deadlines.veto});
 }
 
 void Trunk::Write() {

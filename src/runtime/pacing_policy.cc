@@ -12,11 +12,11 @@ constexpr double kMaxUtilization = 0.75;
 // A shorter sleep costs as much as the wake-up that it can save.
 constexpr Duration kMinSleepDuration = std::chrono::microseconds(50);
 
-// The mean think time spans several transactions, and one long pause does not dominate it.
-constexpr int kThinkTimeWeightDivisor = 32;
-constexpr Duration kMaxThinkTimeSample = std::chrono::milliseconds(250);
-// The grid is off if more than one in this many requests is from a latency-bound client.
-constexpr int kLatencyBoundDivisor = 8;
+// A report that repeats without a pause sends fewer requests in a client window.
+constexpr int64_t kMinLatencyBoundRequestCount = 8;
+// Slow transactions veto the grid if they are at least this many, and one in kSlowDivisor.
+constexpr int64_t kMinSlowTransactionCount = 3;
+constexpr int64_t kSlowDivisor = 64;
 
 TimePoint GetNextGridTime(TimePoint time, Duration period) {
   return time + period - time.time_since_epoch() % period;
@@ -26,8 +26,10 @@ void ExtendDeadline(TimePoint& deadline, TimePoint requested_deadline, TimePoint
   deadline = std::max(deadline, std::min(requested_deadline, max_deadline));
 }
 
-void ResetIfPassed(TimePoint& deadline, TimePoint now) {
-  if (deadline <= now) deadline = {};
+void ExtendDeadlines(GridDeadlines& deadlines, const GridDeadlines& requested_deadlines,
+                     TimePoint max_deadline) {
+  ExtendDeadline(deadlines.request, requested_deadlines.request, max_deadline);
+  ExtendDeadline(deadlines.veto, requested_deadlines.veto, max_deadline);
 }
 
 }  // namespace
@@ -36,18 +38,32 @@ void PacingPolicy::RecordSocketEvent(SocketState& socket) {
   if (std::exchange(socket.window_number, window_number_) != window_number_) ++active_socket_count_;
 }
 
-void PacingPolicy::RecordClientRequest(SocketState& socket, Duration think_time) {
-  think_time = std::clamp(think_time, Duration::zero(), kMaxThinkTimeSample);
-  socket.mean_think_time += (think_time - socket.mean_think_time) / kThinkTimeWeightDivisor;
-  ++request_count_;
-  if (socket.mean_think_time < kMinThinkTime) ++latency_bound_request_count_;
+void PacingPolicy::RecordClientRequest(SocketState& socket, TimePoint now) {
+  // Input that follows other input without a reply between them has no think time.
+  const Duration think_time = now - std::exchange(socket.reply_time, std::nullopt).value_or(now);
+  if (think_time >= kMinPauseDuration) {
+    ++client_counts_.pause_count;
+    socket.unpaused_request_count = 0;
+    if (socket.transaction_start_time) *socket.transaction_start_time += think_time;
+  }
+  if (!socket.transaction_start_time) socket.transaction_start_time = now;
+  ++client_counts_.request_count;
+  if (++socket.unpaused_request_count > kMaxUnpausedRequestCount)
+    ++client_counts_.latency_bound_request_count;
+}
+
+void PacingPolicy::RecordTransactionEnd(SocketState& socket, TimePoint now) {
+  const TimePoint start_time =
+      std::exchange(socket.transaction_start_time, std::nullopt).value_or(now);
+  ++client_counts_.transaction_count;
+  if (now - start_time > kMaxTransactionLatency) ++client_counts_.slow_transaction_count;
 }
 
 void PacingPolicy::RecordPeerHints(const PacingHints& hints, TimePoint now) {
   RequestPolling(hints.polling_deadline, now);
   peer_turn_interval_ = std::clamp(hints.turn_interval, peer_turn_interval_, kMaxTurnInterval);
-  ExtendDeadline(hints_.local_grid_deadline, hints.local_grid_deadline, now + kGridDuration);
-  ExtendDeadline(hints_.remote_grid_deadline, hints.remote_grid_deadline, now + kGridDuration);
+  ExtendDeadlines(hints_.local_grid, hints.local_grid, now + kGridDuration);
+  ExtendDeadlines(hints_.remote_grid, hints.remote_grid, now + kGridDuration);
 }
 
 void PacingPolicy::RequestPolling(TimePoint deadline, TimePoint now) {
@@ -58,9 +74,11 @@ TimePoint PacingPolicy::EndTurn(TimePoint start_time, TimePoint end_time) {
   busy_time_ += end_time - start_time;
   if (end_time - window_start_time_ >= kWindowDuration) EndWindow(end_time);
   if (end_time - client_window_start_time_ >= kClientWindowDuration) EndClientWindow(end_time);
-  ResetIfPassed(hints_.polling_deadline, end_time);
-  ResetIfPassed(hints_.local_grid_deadline, end_time);
-  ResetIfPassed(hints_.remote_grid_deadline, end_time);
+  for (TimePoint* deadline :
+       {&hints_.polling_deadline, &hints_.local_grid.request, &hints_.local_grid.veto,
+        &hints_.remote_grid.request, &hints_.remote_grid.veto}) {
+    if (*deadline <= end_time) *deadline = {};
+  }
 
   // At half of a peer's interval, most replies still arrive before the peer's next turn.
   TimePoint next_start_time =
@@ -84,12 +102,18 @@ void PacingPolicy::EndWindow(TimePoint end_time) {
 }
 
 void PacingPolicy::EndClientWindow(TimePoint end_time) {
-  // With less than one request per period, the grid would hardly merge any turns.
-  are_turns_on_grid_ = request_count_ * kTurnGridPeriod >= end_time - client_window_start_time_ &&
-                       latency_bound_request_count_ * kLatencyBoundDivisor <= request_count_;
-  if (are_turns_on_grid_) hints_.local_grid_deadline = end_time + kGridDuration;
-  client_window_start_time_ = end_time;
-  request_count_ = latency_bound_request_count_ = 0;
+  const ClientCounts counts = std::exchange(client_counts_, {});
+  const Duration duration = end_time - std::exchange(client_window_start_time_, end_time);
+  const bool is_latency_critical =
+      counts.latency_bound_request_count >= kMinLatencyBoundRequestCount ||
+      counts.slow_transaction_count >=
+          std::max(kMinSlowTransactionCount, counts.transaction_count / kSlowDivisor);
+  // With less than one request per period, the grid would hardly merge any turns. Clients that
+  // reconnect for each transaction never become latency-bound, so there must also be pauses.
+  are_turns_on_grid_ = !is_latency_critical && counts.request_count * kTurnGridPeriod >= duration &&
+                       counts.pause_count * kMaxUnpausedRequestCount >= counts.request_count;
+  if (is_latency_critical) hints_.local_grid.veto = end_time + kGridDuration;
+  if (are_turns_on_grid_) hints_.local_grid.request = end_time + kGridDuration;
 }
 
 bool PacingPolicy::ShouldPoll(TimePoint now) {
@@ -103,7 +127,10 @@ bool PacingPolicy::ShouldPoll(TimePoint now) {
 }
 
 Duration PacingPolicy::GetBatchDelay(TimePoint now) const {
-  if (now >= std::max(hints_.local_grid_deadline, hints_.remote_grid_deadline)) return {};
+  if (now >= std::max(hints_.local_grid.request, hints_.remote_grid.request) ||
+      now < std::max(hints_.local_grid.veto, hints_.remote_grid.veto)) {
+    return {};
+  }
   // A batch that starts slightly early counts for the grid time that follows it.
   return GetNextGridTime(now + kTurnGridPeriod, kBatchGridPeriod) - now;
 }

@@ -2,18 +2,25 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "common/functional.h"
 #include "runtime/event_loop.h"
 
 namespace snapshard {
 
+// What coordinators ask of the log batches of the data groups, each until its deadline.
+struct GridDeadlines {
+  TimePoint request;
+  TimePoint veto;  // Overrides every request.
+};
+
 // What a loop tells the loops that read its output. Only timing depends on it.
 struct PacingHints {
   TimePoint polling_deadline;
-  Duration turn_interval{};        // Of the writer's own saturation.
-  TimePoint local_grid_deadline;   // Set by a coordinator of this host.
-  TimePoint remote_grid_deadline;  // Set by a coordinator of another host.
+  Duration turn_interval{};   // Of the writer's own saturation.
+  GridDeadlines local_grid;   // Set by the coordinators of this host.
+  GridDeadlines remote_grid;  // Set by those of other hosts.
 };
 
 // Decides how one event loop waits: whether it polls, when its next turn starts, and when its log
@@ -28,17 +35,23 @@ class PacingPolicy {
   static constexpr Duration kMaxTurnInterval = std::chrono::microseconds(600);
 
   // Multiples of these on the monotonic clock, which all processes of a host share.
-  static constexpr Duration kTurnGridPeriod = std::chrono::microseconds(500);
-  static constexpr Duration kBatchGridPeriod = 15 * kTurnGridPeriod;
+  static constexpr Duration kTurnGridPeriod = std::chrono::microseconds(750);
+  static constexpr Duration kBatchGridPeriod = 10 * kTurnGridPeriod;
   static constexpr Duration kClientWindowDuration = std::chrono::milliseconds(100);
   static constexpr Duration kGridDuration = 2 * kClientWindowDuration;
-  // A client with a shorter mean think time is latency-bound.
-  static constexpr Duration kMinThinkTime = 20 * kTurnGridPeriod;
+  // A shorter time from a reply to the client's next request is no pause.
+  static constexpr Duration kMinPauseDuration = std::chrono::milliseconds(10);
+  // A client that sends more requests without a pause is latency-bound.
+  static constexpr int64_t kMaxUnpausedRequestCount = 32;
+  // A transaction that takes longer, without its pauses, is slow.
+  static constexpr Duration kMaxTransactionLatency = std::chrono::milliseconds(25);
 
   // What the policy keeps for each socket.
   struct SocketState {
     uint64_t window_number = 0;
-    Duration mean_think_time{};
+    std::optional<TimePoint> reply_time;              // Until the client's next request.
+    std::optional<TimePoint> transaction_start_time;  // Moved forward by each pause.
+    int64_t unpaused_request_count = 0;
   };
 
   // With a `polling_core_count` of 0, the loop never polls, and `count_runnable_threads` may be
@@ -49,8 +62,9 @@ class PacingPolicy {
         count_runnable_threads_(std::move(count_runnable_threads)) {}
 
   void RecordSocketEvent(SocketState& socket);
-  // A client has sent input `think_time` after the loop's last output to it.
-  void RecordClientRequest(SocketState& socket, Duration think_time);
+  void RecordClientRequest(SocketState& socket, TimePoint now);
+  static void RecordClientReply(SocketState& socket, TimePoint now) { socket.reply_time = now; }
+  void RecordTransactionEnd(SocketState& socket, TimePoint now);
   // The current turn, which started at `now`, has input that came with `hints`. Accepts any values.
   void RecordPeerHints(const PacingHints& hints, TimePoint now);
   // Accepts any `deadline`, and limits it to kMaxPollingDuration after `now`.
@@ -65,6 +79,14 @@ class PacingPolicy {
   const PacingHints& GetHints() const { return hints_; }
 
  private:
+  struct ClientCounts {
+    int64_t request_count = 0;
+    int64_t pause_count = 0;
+    int64_t latency_bound_request_count = 0;
+    int64_t transaction_count = 0;
+    int64_t slow_transaction_count = 0;
+  };
+
   void EndWindow(TimePoint end_time);
   void EndClientWindow(TimePoint end_time);
 
@@ -84,8 +106,7 @@ class PacingPolicy {
   size_t active_socket_count_ = 0;
 
   TimePoint client_window_start_time_;
-  int64_t request_count_ = 0;
-  int64_t latency_bound_request_count_ = 0;
+  ClientCounts client_counts_;
   bool are_turns_on_grid_ = false;
 };
 

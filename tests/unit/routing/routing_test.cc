@@ -125,13 +125,23 @@ TEST(RoutingTest, GridHintCrossesOneTrunkAndThenExpires) {
   };
   const EventLoop& source_loop = network.GetNode(0).GetEnvironment().loop;
   const EventLoop& target_loop = network.GetNode(1).GetEnvironment().loop;
-  get_policy(0).RecordPeerHints({.local_grid_deadline = TimePoint::max()}, source_loop.GetTime());
+  get_policy(0).RecordPeerHints({.local_grid = {.request = TimePoint::max()}},
+                                source_loop.GetTime());
   run_exchanges(20ms);
   EXPECT_EQ(get_policy(1).GetBatchDelay(target_loop.GetTime()) > 0ms,
             GetActiveClusterVersion() >= 6);
   run_exchanges(2 * PacingPolicy::kGridDuration);
   EXPECT_EQ(get_policy(1).GetBatchDelay(target_loop.GetTime()), 0ms);
-  EXPECT_EQ(get_policy(0).GetHints().remote_grid_deadline, TimePoint());
+  EXPECT_EQ(get_policy(0).GetHints().remote_grid.request, TimePoint());
+
+  get_policy(0).RecordPeerHints({.local_grid = {TimePoint::max(), TimePoint::max()}},
+                                source_loop.GetTime());
+  run_exchanges(20ms);
+  const GridDeadlines& deadlines = get_policy(1).GetHints().remote_grid;
+  EXPECT_EQ(deadlines.veto > target_loop.GetTime(), GetActiveClusterVersion() >= 6);
+  run_exchanges(2 * PacingPolicy::kGridDuration);
+  EXPECT_LE(deadlines.veto, target_loop.GetTime());
+  EXPECT_EQ(get_policy(0).GetHints().remote_grid.veto, TimePoint());
 }
 
 TEST(RoutingTest, LinkSurvivesItsRelaysAndReturnsToThem) {

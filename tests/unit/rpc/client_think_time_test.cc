@@ -12,9 +12,13 @@ using namespace std::chrono_literals;
 
 // Answers each input after a delay.
 struct EchoEndpoint final : ByteStreamHandler {
-  EchoEndpoint(EventLoop& loop, std::unique_ptr<ByteStream> new_stream, Duration delay)
+  EchoEndpoint(EventLoop& loop, std::unique_ptr<ByteStream> new_stream, Duration delay,
+               bool ends_transactions = false)
       : stream(std::move(new_stream)),
-        timer(loop.CreateTimer([this] { stream->Write("x"); })),
+        timer(loop.CreateTimer([this, ends_transactions] {
+          if (ends_transactions) stream->RecordTransactionEnd();
+          stream->Write("x");
+        })),
         delay(delay) {
     stream->SetHandler(*this);
   }
@@ -30,35 +34,42 @@ struct EchoEndpoint final : ByteStreamHandler {
 
 class ClientThinkTimeTest : public LoopTest {
  protected:
-  // With a sum of the delays of 30 ms, the clients send 10,000 requests/s.
-  void StartClients(Duration think_time, Duration response_time) {
+  void StartClients(int client_count, Duration think_time, Duration response_time,
+                    bool ends_transactions = false) {
     const Address address = ListenOnLoopback([=, this](std::unique_ptr<ByteStream> stream) {
-      endpoints.emplace_back(*loop, std::move(stream), response_time);
+      endpoints.emplace_back(*loop, std::move(stream), response_time, ends_transactions);
     });
-    for (int count = 0; count < 300; ++count)
+    for (int count = 0; count < client_count; ++count)
       endpoints.emplace_back(*loop, loop->Connect(address), think_time).stream->Write("x");
   }
 
-  bool IsOnGrid() const {
-    return loop->GetPacingPolicy().GetHints().local_grid_deadline > loop->GetTime();
+  const GridDeadlines& GetDeadlines() const {
+    return loop->GetPacingPolicy().GetHints().local_grid;
   }
+  bool IsOnGrid() const { return GetDeadlines().request > loop->GetTime(); }
+  bool HasVeto() const { return GetDeadlines().veto > loop->GetTime(); }
 
   std::deque<EchoEndpoint> endpoints;
 };
 
 TEST_F(ClientThinkTimeTest, ThinkTimeStartsTheGridAndIdlenessEndsIt) {
-  StartClients(/*think_time=*/30ms, /*response_time=*/0ms);
+  StartClients(/*client_count=*/300, /*think_time=*/30ms, /*response_time=*/0ms);
   ASSERT_TRUE(RunUntil([&] { return IsOnGrid(); }));
   endpoints.clear();
   EXPECT_TRUE(RunUntil([&] { return !IsOnGrid(); }));
 }
 
+TEST_F(ClientThinkTimeTest, SlowTransactionsVetoTheGrid) {
+  StartClients(/*client_count=*/30, /*think_time=*/30ms,
+               /*response_time=*/2 * PacingPolicy::kMaxTransactionLatency,
+               /*ends_transactions=*/true);
+  EXPECT_TRUE(RunUntil([&] { return HasVeto(); }));
+}
+
 TEST_F(ClientThinkTimeTest, ResponseTimeIsNoThinkTime) {
-  StartClients(/*think_time=*/0ms, /*response_time=*/30ms);
-  for (int window_count = 0; window_count < 10; ++window_count) {
-    RunFor(PacingPolicy::kClientWindowDuration);
-    ASSERT_FALSE(IsOnGrid());
-  }
+  StartClients(/*client_count=*/10, /*think_time=*/0ms,
+               /*response_time=*/PacingPolicy::kMinPauseDuration);
+  EXPECT_TRUE(RunUntil([&] { return HasVeto(); }));
 }
 
 }  // namespace

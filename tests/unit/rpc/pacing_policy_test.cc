@@ -27,23 +27,34 @@ class PacingPolicyTest : public testing::Test {
     }
   }
 
+  // Each of its transactions is one request.
   struct Client {
     Duration think_time;
     int requests_per_ms = 0;
+    Duration response_time{};
+    bool reconnects = false;
     PacingPolicy::SocketState socket;
   };
 
+  void RunRequest(Client& client) {
+    if (client.reconnects) client.socket = {};
+    PacingPolicy::RecordClientReply(client.socket, now - client.think_time);
+    policy.RecordClientRequest(client.socket, now);
+    policy.RecordTransactionEnd(client.socket, now + client.response_time);
+  }
+
   // Runs a short turn in each millisecond, and ends at a grid time.
-  void RunClients(std::vector<Client> clients, Duration duration = 1s) {
+  void RunClients(std::vector<Client> clients, Duration duration = 900ms) {
     for (const TimePoint end_time = now + duration; now < end_time;) {
       now += 1ms;
       for (Client& client : clients) {
-        for (int count = 0; count < client.requests_per_ms; ++count)
-          policy.RecordClientRequest(client.socket, client.think_time);
+        for (int count = 0; count < client.requests_per_ms; ++count) RunRequest(client);
       }
       policy.EndTurn(now - 10us, now);
     }
   }
+
+  bool HasVeto() const { return policy.GetHints().local_grid.veto > now; }
 
   Duration GetSleepAfterTurn(Duration turn_duration) {
     return policy.EndTurn(now - turn_duration, now) - now;
@@ -80,7 +91,7 @@ TEST_F(PacingPolicyTest, FirstTurnAfterAnIdlePeriodEndsAllPacing) {
   now += 1s;
   EXPECT_EQ(GetSleepAfterTurn(10us), 0us);
   EXPECT_EQ(policy.GetBatchDelay(now), 0us);
-  EXPECT_EQ(policy.GetHints().local_grid_deadline, TimePoint());
+  EXPECT_EQ(policy.GetHints().local_grid.request, TimePoint());
 }
 
 TEST_F(PacingPolicyTest, PeerIntervalIsBoundedAndAppliesToOneTurn) {
@@ -93,34 +104,78 @@ TEST_F(PacingPolicyTest, PeerIntervalIsBoundedAndAppliesToOneTurn) {
   EXPECT_EQ(GetSleepAfterTurn(0us), PacingPolicy::kMaxTurnInterval / 2);
 }
 
-TEST_F(PacingPolicyTest, GridNeedsFrequentRequestsOfClientsWithThinkTime) {
+TEST_F(PacingPolicyTest, GridNeedsFrequentFastTransactionsOfClientsWithPauses) {
   const struct {
     std::string_view name;
     std::vector<Client> clients;
     bool expects_grid;
+    bool expects_veto;
   } kTestCases[] = {
-      {"open loop", {{40ms, 4}}, true},
-      {"closed loop", {{200us, 4}}, false},
-      {"closed loop over a slow network", {{5ms, 4}}, false},
-      {"light load", {{40ms, 1}}, false},
-      {"a batch job with a tenth of the requests", {{40ms, 9}, {100us, 1}}, true},
-      {"a batch job with a fifth of the requests", {{40ms, 4}, {100us, 1}}, false},
-      {"extreme think times", {{Duration::max(), 8}, {Duration::min(), 1}}, true},
-      {"no requests", {}, false},
+      {"open loop", {{40ms, 4}}, true, false},
+      {"closed loop", {{200us, 4}}, false, true},
+      {"closed loop over a slow network", {{5ms, 4}}, false, true},
+      {"closed loop with a connection per transaction", {{200us, 4, 1ms, true}}, false, false},
+      {"light load", {{40ms, 1}}, false, false},
+      {"a batch job with a hundredth of the requests", {{40ms, 99}, {100us, 1}}, false, true},
+      {"transactions at the latency limit", {{40ms, 4, 25ms}}, true, false},
+      {"slow transactions", {{40ms, 4, 26ms}}, false, true},
+      {"one slow transaction in 50", {{40ms, 49}, {40ms, 1, 1s}}, false, true},
+      {"one slow transaction in 100", {{40ms, 99}, {40ms, 1, 1s}}, true, false},
+      {"no requests", {}, false, false},
   };
   for (const auto& test_case : kTestCases) {
     SCOPED_TRACE(test_case.name);
     RunClients(test_case.clients);
     EXPECT_EQ(GetSleepAfterTurn(0us), test_case.expects_grid ? kTurnPeriod : 0us);
     EXPECT_EQ(policy.GetBatchDelay(now) > 0us, test_case.expects_grid);
+    EXPECT_EQ(HasVeto(), test_case.expects_veto);
   }
 }
 
 TEST_F(PacingPolicyTest, OneLongPauseDoesNotHideALatencyBoundClient) {
-  Client client{100us, 4};
-  policy.RecordClientRequest(client.socket, 1h);
+  Client client{1h, 4};
+  RunRequest(client);
+  client.think_time = 100us;
   RunClients({client}, PacingPolicy::kClientWindowDuration);
   EXPECT_EQ(GetSleepAfterTurn(0us), 0us);
+  EXPECT_TRUE(HasVeto());
+}
+
+TEST_F(PacingPolicyTest, RepeatedReportIsNoVeto) {
+  Client report{.think_time = 100us, .response_time = 60ms};
+  for (int count = 0; count < 100; ++count) {
+    RunRequest(report);
+    RunClients({}, report.response_time);
+    ASSERT_FALSE(HasVeto());
+  }
+}
+
+TEST_F(PacingPolicyTest, TransactionLatencyIncludesRoundTripsButNoPauses) {
+  for (const Duration think_time : {300ms, 9ms}) {
+    for (int transaction_count = 0; transaction_count < 10; ++transaction_count) {
+      PacingPolicy::SocketState socket;
+      TimePoint time = now;
+      for (int request_count = 0; request_count < 3; ++request_count) {
+        policy.RecordClientRequest(socket, time += think_time);
+        PacingPolicy::RecordClientReply(socket, time += 3ms);
+      }
+      policy.RecordTransactionEnd(socket, time);
+    }
+    RunClients({}, PacingPolicy::kClientWindowDuration);
+    EXPECT_EQ(HasVeto(), think_time < PacingPolicy::kMinPauseDuration);
+  }
+}
+
+TEST_F(PacingPolicyTest, PeersVetoOverridesEveryRequestAndIsBounded) {
+  for (const PacingHints& hints : {PacingHints{.local_grid = {.veto = TimePoint::max()}},
+                                   PacingHints{.remote_grid = {.veto = TimePoint::max()}}}) {
+    policy.RecordPeerHints(hints, now);
+    RunClients({{40ms, 4}}, PacingPolicy::kGridDuration - 1ms);
+    EXPECT_GT(policy.GetHints().local_grid.request, now);
+    EXPECT_EQ(policy.GetBatchDelay(now), 0us);
+    RunClients({{40ms, 4}}, 1ms);
+    EXPECT_GT(policy.GetBatchDelay(now), 0us);
+  }
 }
 
 TEST_F(PacingPolicyTest, TurnsEndTheirSleepAtTheNextGridTime) {
@@ -134,13 +189,13 @@ TEST_F(PacingPolicyTest, HolderOfAHotRowSuspendsTheTurnGrid) {
   RunClients({{40ms, 4}});
   policy.RequestPolling(now + 2ms, now);
   EXPECT_EQ(GetSleepAfterTurn(0us), 0us);
-  now += 2ms;
+  now += 3ms;
   EXPECT_EQ(GetSleepAfterTurn(0us), kTurnPeriod);
 }
 
 TEST_F(PacingPolicyTest, PeersGridDeadlineDelaysOnlyBatchesAndIsBounded) {
-  for (const PacingHints& hints : {PacingHints{.local_grid_deadline = TimePoint::max()},
-                                   PacingHints{.remote_grid_deadline = TimePoint::max()}}) {
+  for (const PacingHints& hints : {PacingHints{.local_grid = {.request = TimePoint::max()}},
+                                   PacingHints{.remote_grid = {.request = TimePoint::max()}}}) {
     now += kBatchPeriod - now.time_since_epoch() % kBatchPeriod;
     policy.RecordPeerHints(hints, now);
     EXPECT_EQ(GetSleepAfterTurn(0us), 0us);

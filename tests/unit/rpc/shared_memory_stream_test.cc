@@ -48,14 +48,15 @@ TEST_F(SharedMemoryStreamTest, CarriesTheWritersGridDeadlines) {
   ASSERT_TRUE(RunUntil([&] { return server != nullptr; }));
   server->SetHandler(server_handler);
   ASSERT_TRUE(RunUntil([&] {
+    constexpr GridDeadlines kDeadlines = {TimePoint::max(), TimePoint::max()};
     writer_loop->GetPacingPolicy().RecordPeerHints(
-        {.local_grid_deadline = TimePoint::max(), .remote_grid_deadline = TimePoint::max()},
-        loop->GetTime());
+        {.local_grid = kDeadlines, .remote_grid = kDeadlines}, loop->GetTime());
     writer->Write("request");
     writer_loop->Stop();
     writer_loop->Run();
     const PacingHints& hints = loop->GetPacingPolicy().GetHints();
-    return std::min(hints.local_grid_deadline, hints.remote_grid_deadline) > loop->GetTime();
+    return std::min({hints.local_grid.request, hints.local_grid.veto, hints.remote_grid.request,
+                     hints.remote_grid.veto}) > loop->GetTime();
   }));
 }
 

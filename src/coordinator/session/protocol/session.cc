@@ -353,6 +353,8 @@ void Session::SendReadyForQuery() {
     is_ready_for_query_postponed_ = listener_.GetUndeliveredSize() > 0;
     if (is_ready_for_query_postponed_) return state_.connection.Flush();
   }
+  if (state == BlockState::kIdle && state_.connection.IsOpen())
+    state_.connection.GetStream().RecordTransactionEnd();
   pgwire::WriteReadyForQuery(GetOutput(),
                              state == BlockState::kExplicit ? TransactionIndicator::kInBlock
                              : state == BlockState::kFailed ? TransactionIndicator::kFailed
