@@ -1,7 +1,8 @@
 # The Debian package, for `make package`.
 set(documentation_directory share/doc/snapshard)
 install(TARGETS snapshard DESTINATION bin)
-install(FILES deploy/debian/snapshard@.service DESTINATION /lib/systemd/system)
+install(FILES deploy/debian/snapshard@.service deploy/debian/snapshard-agent.service
+        DESTINATION /lib/systemd/system)
 install(FILES deploy/cluster.toml deploy/60-snapshard.conf DESTINATION ${documentation_directory}/examples)
 install(DIRECTORY examples/ DESTINATION ${documentation_directory}/examples)
 install(DIRECTORY docs/ DESTINATION ${documentation_directory})

@@ -1,5 +1,7 @@
 #include "cli/administration_server.h"
 
+#include <algorithm>
+
 #include "cluster/administration_client.h"
 #include "common/cluster_version.h"
 #include "runtime/lifetime.h"
@@ -47,8 +49,7 @@ class AdministrationServer::CommandLink final : private LinkHandler {
   }
 
   void HandleRequest(const ResizeRequest& request) {
-    if (server_.manager_ == nullptr || server_.log_.GetState() != MemberState::kPrimary)
-      return SendReply(MakeError(sql_state::kCannotConnectNow, "it is not the manager primary"));
+    if (!IsManagerPrimary()) return SendReply(MakeNotPrimaryError());
     server_.manager_->CallAfterCommit(lifetime_.Guard([this, request] {
       Result<ResizeStatus> status = server_.manager_->HandleResizeRequest(request);
       if (status.GetStatus().HasCode(sql_state::kCannotConnectNow))
@@ -56,6 +57,35 @@ class AdministrationServer::CommandLink final : private LinkHandler {
       SendReply(Encode(cluster::ResizeReply{status.GetStatus(),
                                             status.IsOk() ? *std::move(status) : ResizeStatus()}));
     }));
+  }
+
+  void HandleRequest(const cluster::StopLockRequest& /*request*/) {
+    if (std::ranges::any_of(server_.links_, [](const CommandLink& other) {
+          return other.has_stop_lock_ && !other.IsClosed();
+        })) {
+      return SendReply(MakeError(sql_state::kLockNotAvailable,
+                                 "another command is stopping a member of that group"));
+    }
+    has_stop_lock_ = true;
+    SendReply(std::string());
+  }
+
+  void HandleRequest(const cluster::HostReport& report) {
+    if (!server_.membership_server_)
+      return SendReply(MakeError(sql_state::kWrongObjectType, "it is no manager"));
+    SendReply(Encode(server_.membership_server_->HandleReport(report)));
+  }
+
+  void HandleRequest(const cluster::HostStateRequest& request) {
+    if (!IsManagerPrimary()) return SendReply(MakeNotPrimaryError());
+    SendReply(Encode(server_.membership_server_->HandleStateRequest(request)));
+  }
+
+  bool IsManagerPrimary() const {
+    return server_.manager_ != nullptr && server_.log_.GetState() == MemberState::kPrimary;
+  }
+  static Error MakeNotPrimaryError() {
+    return MakeError(sql_state::kCannotConnectNow, "it is not the manager primary");
   }
 
   void SendReply(Result<std::string> result) {
@@ -66,12 +96,15 @@ class AdministrationServer::CommandLink final : private LinkHandler {
 
   AdministrationServer& server_;
   std::unique_ptr<Link> link_;
+  bool has_stop_lock_ = false;
   Lifetime lifetime_;
 };
 
 AdministrationServer::AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log,
-                                           DataNode* data_node, Manager* manager)
+                                           DataNode* data_node, Manager* manager,
+                                           const cluster::Config& config)
     : environment_(environment), log_(log), data_node_(data_node), manager_(manager) {
+  if (manager != nullptr) membership_server_.emplace(environment, *manager, config);
   environment.network.Listen(Service::kAdministration, [this](std::unique_ptr<Link> link) {
     links_.remove_if(std::mem_fn(&CommandLink::IsClosed));
     links_.emplace_back(*this, std::move(link));

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
+#include "cli/membership_server.h"
 #include "datanode/data_node.h"
 #include "manager/manager.h"
 
@@ -12,7 +14,7 @@ class AdministrationServer {
  public:
   // Listens on Service::kAdministration. Either `data_node` or `manager` is null.
   AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log, DataNode* data_node,
-                       Manager* manager);
+                       Manager* manager, const cluster::Config& config);
   ~AdministrationServer();
 
  private:
@@ -22,6 +24,7 @@ class AdministrationServer {
   ReplicatedLog& log_;
   DataNode* data_node_;
   Manager* manager_;
+  std::optional<MembershipServer> membership_server_;  // Of a manager.
   std::list<CommandLink> links_;
 };
 

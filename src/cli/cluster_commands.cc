@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 
 #include "cli/archived_stop.h"
 #include "cluster/administration.h"
@@ -9,9 +10,10 @@
 #include "cluster/data_directory.h"
 #include "cluster/files.h"
 #include "cluster/launcher.h"
+#include "cluster/membership.h"
 #include "cluster/placement.h"
-#include "cluster/readiness.h"
 #include "cluster/secrets.h"
+#include "cluster/stop_lock.h"
 #include "cluster/superuser_urls.h"
 #include "cluster/version_upgrade.h"
 #include "cluster/zones.h"
@@ -121,16 +123,6 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   return {};
 }
 
-// Returns the host of --host, and adds its zone to `config`.
-Result<std::string> RegisterHost(const ClusterOptions& options, Config& config) {
-  const bool has_zones = !config.host_zones.empty();
-  ASSIGN_OR_RETURN(std::string host, cluster::ParseHostArgument(options.host, config.host_zones));
-  if (has_zones || config.host_zones.empty()) return host;
-  return MakeError(sql_state::kInvalidParameterValue,
-                   "--host {} names a zone, but {} has no table [zones]", options.host,
-                   config.file.string());
-}
-
 Status CheckZoneRisks(const ClusterOptions& options, const Config& old_config,
                       const Config& new_config) {
   const std::vector<cluster::ZoneRisk> risks = FindAddedZoneRisks(old_config, new_config);
@@ -140,39 +132,39 @@ Status CheckZoneRisks(const ClusterOptions& options, const Config& old_config,
                    risks.front().ToString());
 }
 
-Status PublishConfig(const Config& config, NodeId changed_node) {
+// `subject` is the name of the node or host of `changed_nodes`.
+Status PublishConfig(const Config& config, const std::vector<NodeId>& changed_nodes,
+                     const std::string& subject) {
   RETURN_IF_ERROR(SaveConfig(config));
   std::vector<NodeId> node_ids = config.GetNodes();
-  std::erase(node_ids, changed_node);
-  if (const auto result = ReloadLocalNodes(config, node_ids); !result.IsOk()) {
-    return MakeError(result.GetStatus().GetError().code, "the change of {} is saved in {}, but {}",
-                     changed_node.GetName(), config.file.string(),
-                     result.GetStatus().GetError().message);
+  for (const NodeId node_id : changed_nodes) std::erase(node_ids, node_id);
+  if (const Status status = ReloadChangedMembership(config, node_ids); !status.IsOk()) {
+    return MakeError(status.GetError().code, "the change of {} is saved in {}, but {}", subject,
+                     config.file.string(), status.GetError().message);
   }
   for (const cluster::ZoneRisk& risk : FindZoneRisks(config, {})) {
     fmt::print(stderr, "Warning: {}\n", risk.ToString());
   }
-  if (!SelectLocalNodes(config, "").IsOk()) {
-    fmt::print("Copy {} to every host, and run `snapshard cluster reload` there.\n",
-               config.file.string());
-  }
+  if (!IsLocalCluster(config)) fmt::print("{}\n", DescribeDistribution(config));
   return {};
 }
 
 Status PublishNewNode(const Config& config, NodeId node_id) {
-  RETURN_IF_ERROR(PublishConfig(config, node_id));
+  RETURN_IF_ERROR(PublishConfig(config, {node_id}, node_id.GetName()));
+  if (HasSavedMembership(config)) return {};
   fmt::print("Start the node on {} with `snapshard cluster start {}`.\n",
              config.nodes.at(node_id).host, node_id.GetName());
   return {};
 }
 
 // An election, or a peer that has just started, needs only a moment.
-Status WaitForQuorumWithout(const Config& config, NodeId member, Duration timeout) {
-  const Status status = cluster::PollUntilOk(timeout, [&] {
-    return cluster::CheckQuorumWithout(QueryStatus(config, cluster::GetGroupMembers(member)),
-                                       member);
+Result<cluster::StopLock> WaitForStopLock(const Config& config, NodeId member, Duration timeout) {
+  std::optional<cluster::StopLock> lock;
+  const Status status = cluster::PollUntilOk(timeout, [&]() -> Status {
+    ASSIGN_OR_RETURN(lock, cluster::StopLock::Acquire(config, member));
+    return {};
   });
-  if (status.IsOk()) return {};
+  if (lock) return *std::move(lock);
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "stopping {} would stop its group, because {}: pass --force to accept that",
                    member.GetName(), status.GetError().message);
@@ -185,6 +177,21 @@ Status PromoteAndReport(const Config& config, NodeId target) {
 }
 
 }  // namespace
+
+bool IsLocalCluster(const Config& config) {
+  return SelectLocalNodes(config, "").IsOk() && !HasSavedMembership(config);
+}
+
+Status ReloadChangedMembership(const Config& config, std::vector<NodeId> node_ids) {
+  if (HasSavedMembership(config)) return {};
+  return ReloadLocalNodes(config, std::move(node_ids)).GetStatus();
+}
+
+std::string DescribeDistribution(const Config& config) {
+  if (HasSavedMembership(config)) return "The agents pass the change on to every host.";
+  return fmt::format("Copy {} to every host, and run `snapshard cluster reload` there.",
+                     config.file.string());
+}
 
 Status InitializeLocalCluster(const ClusterOptions& options, const Config* standby_source) {
   ASSIGN_OR_RETURN(Config config, BuildConfig(options, {"127.0.0.1"}));
@@ -248,10 +255,11 @@ Status StartNode(const ClusterOptions& options) {
 Status StopNode(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
+  std::optional<cluster::StopLock> lock;
   if (!options.is_forced && node_id.role != NodeRole::kCoordinator &&
       cluster::FindNodeProcess(config, node_id)) {
-    RETURN_IF_ERROR(
-        WaitForQuorumWithout(config, node_id, std::chrono::seconds(options.quorum_timeout_s)));
+    ASSIGN_OR_RETURN(
+        lock, WaitForStopLock(config, node_id, std::chrono::seconds(options.quorum_timeout_s)));
   }
   RETURN_IF_ERROR(StopNodes(config, {node_id}, SIGTERM));
   return CheckIsDown(config, node_id);
@@ -318,7 +326,7 @@ Status ReplaceMember(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId member, config.FindNode(options.node_name));
-  ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
+  ASSIGN_OR_RETURN(const std::string host, RegisterHost(config, options.host));
   RETURN_IF_ERROR(CheckIsDown(config, member));
   Config new_config = config;
   RETURN_IF_ERROR(cluster::ReplaceMember(new_config, member, host,
@@ -327,10 +335,40 @@ Status ReplaceMember(const ClusterOptions& options) {
   return PublishNewNode(new_config, member);
 }
 
+Status ReplaceHost(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
+  ASSIGN_OR_RETURN(Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const std::string host, RegisterHost(config, options.host));
+  std::vector<NodeId> members = config.GetNodesOfHost(options.target_host);
+  std::erase_if(members, [](NodeId node_id) { return node_id.role == NodeRole::kCoordinator; });
+  if (members.empty()) {
+    return MakeError(sql_state::kUndefinedObject, "{} has no member on host {}",
+                     config.file.string(), options.target_host);
+  }
+  // Each check of a silent host takes seconds.
+  std::vector<std::future<Status>> checks;
+  checks.reserve(members.size());
+  for (const NodeId member : members)
+    checks.push_back(
+        std::async(std::launch::async, cluster::CheckIsDown, std::cref(config), member));
+  for (std::future<Status>& check : checks) RETURN_IF_ERROR(check.get());
+  Config new_config = config;
+  for (const NodeId member : members) {
+    RETURN_IF_ERROR(cluster::ReplaceMember(new_config, member, host,
+                                           options.first_port.value_or(config.GetFirstPort())));
+  }
+  RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
+  RETURN_IF_ERROR(CheckPorts(new_config, members));
+  RETURN_IF_ERROR(PublishConfig(new_config, members, options.target_host));
+  RETURN_IF_ERROR(StartNodes(new_config, members));
+  fmt::print("The {} members of {} run on {}\n", members.size(), options.target_host, host);
+  return {};
+}
+
 Status AddCoordinator(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
-  ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
+  ASSIGN_OR_RETURN(const std::string host, RegisterHost(config, options.host));
   ASSIGN_OR_RETURN(
       const NodeId node_id,
       cluster::AddCoordinator(config, host, options.first_port.value_or(config.GetFirstPort())));
@@ -345,7 +383,7 @@ Status RemoveCoordinator(const ClusterOptions& options) {
   RETURN_IF_ERROR(cluster::RemoveCoordinator(new_config, node_id));
   RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
   RETURN_IF_ERROR(StopNode(options));
-  return PublishConfig(new_config, node_id);
+  return PublishConfig(new_config, {node_id}, node_id.GetName());
 }
 
 }  // namespace snapshard::cli

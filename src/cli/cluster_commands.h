@@ -18,6 +18,8 @@ struct ClusterOptions {
   Path directory;
   std::string node_name;
   std::string host;
+  std::string target_host;
+  uint32_t max_member_count = 0;
   std::optional<std::string> database_name;
   std::optional<int> group_count;
   std::optional<int> first_group;
@@ -42,6 +44,13 @@ struct ClusterOptions {
   int quorum_timeout_s = 15;
 };
 
+// Whether all nodes are on loopback, and the commands rather than agents start them.
+bool IsLocalCluster(const cluster::Config& config);
+// After a change of the membership, reloads `node_ids`, unless this host's agent does.
+Status ReloadChangedMembership(const cluster::Config& config, std::vector<NodeId> node_ids);
+// Returns a sentence on how the other hosts learn of a change that was saved in `config.file`.
+std::string DescribeDistribution(const cluster::Config& config);
+
 // Writes the configuration and secrets of a cluster on loopback, without data directories.
 // A standby gets the archive settings of `standby_source`, which is null for another cluster.
 Status InitializeLocalCluster(const ClusterOptions& options, const cluster::Config* standby_source);
@@ -61,6 +70,7 @@ Status SwitchPrimary(const ClusterOptions& options);
 Status RebalancePrimaries(const ClusterOptions& options);
 Status RaiseVersion(const ClusterOptions& options);
 Status ReplaceMember(const ClusterOptions& options);
+Status ReplaceHost(const ClusterOptions& options);
 Status AddCoordinator(const ClusterOptions& options);
 Status RemoveCoordinator(const ClusterOptions& options);
 

@@ -9,6 +9,7 @@
 #include "bench/command.h"
 #include "cli/archive_commands.h"
 #include "cli/cluster_commands.h"
+#include "cli/host_commands.h"
 #include "cli/migrate_commands.h"
 #include "cli/node_process.h"
 #include "cli/resize_commands.h"
@@ -55,6 +56,11 @@ class ClusterCommand {
 
   ClusterCommand& AddNodeName() {
     return AddRequiredOption("NAME", &ClusterOptions::node_name, "A node, such as data-0-1");
+  }
+
+  ClusterCommand& AddTargetHost() {
+    return AddRequiredOption("HOST", &ClusterOptions::target_host,
+                             "A host's name in the configuration");
   }
 
   ClusterCommand& AddPort() {
@@ -188,6 +194,30 @@ void AddMaintenanceCommands(CLI::App& app) {
       .AddTimeout();
 }
 
+void AddHostCommands(CLI::App& app) {
+  const std::string this_host_description = "This machine: HOST or HOST@ZONE";
+  AddCommand(app, "agent", "Run the nodes that the managers assign to this machine", RunAgent)
+      .AddRequiredOption("--host", &ClusterOptions::host, this_host_description)
+      .AddOption("--max-members", &ClusterOptions::max_member_count,
+                 "Accept further members until this machine has this many (default 0)",
+                 CLI::Range(0, 1024));
+  AddCommand(app, "drain-host", "Move a host's members to hosts with room", DrainHost)
+      .AddTargetHost()
+      .AddTimeout();
+  AddCommand(app, "declare-lost", "Replace a dead host's members without a delay", DeclareHostLost)
+      .AddTargetHost()
+      .AddTimeout();
+  AddCommand(app, "activate-host", "Let a drained or lost host have members again", ActivateHost)
+      .AddTargetHost()
+      .AddTimeout();
+  AddCommand(app, "replace-host",
+             "Start a dead host's members on this machine, without the managers", ReplaceHost)
+      .AddTargetHost()
+      .AddRequiredOption("--host", &ClusterOptions::host, this_host_description)
+      .AddZoneRiskFlag()
+      .AddPort();
+}
+
 void AddResizeCommands(CLI::App& app) {
   const CLI::Range group_range(1, cluster::kMaxGroupCount);
   AddCommand(app, "add-group", "Add data groups, and move buckets to them", AddGroups)
@@ -271,6 +301,7 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddLifecycleCommands(cluster);
   snapshard::cli::AddInspectionCommands(cluster);
   snapshard::cli::AddMaintenanceCommands(cluster);
+  snapshard::cli::AddHostCommands(cluster);
   snapshard::cli::AddResizeCommands(cluster);
   snapshard::cli::AddNodeCommand(app);
   snapshard::cli::AddBackupCommand(app, "backup", "Write the schema and all rows of one snapshot",

@@ -85,7 +85,8 @@ class MemberRole final : public Role {
       ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,
                                                   CreateDataNodeDecoder(), node_options));
     }
-    administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get());
+    administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get(),
+                                   config);
     store_removal_ = RemoveRetainedStoresAfterRecovery();
     store_removal_.Start();
     peer_wait_logger_ = LogPeerWaits(environment_, GetLog());

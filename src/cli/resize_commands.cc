@@ -24,11 +24,6 @@ Result<Config> LoadCluster(const ClusterOptions& options) {
   return cluster::LoadConfig(cluster::GetConfigFile(options.directory));
 }
 
-bool IsLocalCluster(const Config& config) {
-  return std::ranges::all_of(config.nodes,
-                             [](const auto& entry) { return IsLoopbackHost(entry.second.host); });
-}
-
 // Fails unless every group of `config` has buckets, and no others.
 Status CheckIsSettled(const Config& config, const BucketLayout& layout) {
   if (layout.resize) {
@@ -55,7 +50,7 @@ Result<Config> LoadSettledCluster(const ClusterOptions& options) {
 
 Status PublishGroups(const Config& config) {
   RETURN_IF_ERROR(SaveConfig(config));
-  return ReloadLocalNodes(config, config.GetNodes()).GetStatus();
+  return ReloadChangedMembership(config, config.GetNodes());
 }
 
 // Requires: the groups from `group_count` on have left.
@@ -72,10 +67,8 @@ Status RetireGroups(const ClusterOptions& options, ResizeClient& client, GroupId
   cluster::RemoveGroups(config, group_count);
   if (!is_local) {
     RETURN_IF_ERROR(PublishGroups(config));
-    fmt::print(
-        "Copy {} to every host, and run `snapshard cluster reload` there. The nodes of the groups "
-        "from {} on then stop. Delete their data directories.\n",
-        config.file.string(), group_count);
+    fmt::print("{} The nodes of the groups from {} on then stop. Delete their data directories.\n",
+               DescribeDistribution(config), group_count);
     return {};
   }
   // A repetition no longer finds `members` in the file, so a failed reload must not skip this.
@@ -169,11 +162,11 @@ Status AddGroups(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, ConfigureNewGroups(options));
   if (IsLocalCluster(config)) return RunResize(options, config, config.GetGroupCount());
   fmt::print(
-      "Copy {} to every host, and run `snapshard cluster reload` there. Then run:\n"
+      "{} Then run:\n"
       "  snapshard cluster up --dir DIRECTORY --host HOST --create --first-group {}   on each of "
       "{}\n"
       "  snapshard cluster resize --dir DIRECTORY --groups {}\n",
-      config.file.string(), config.GetGroupCount() - options.changed_group_count,
+      DescribeDistribution(config), config.GetGroupCount() - options.changed_group_count,
       fmt::join(options.hosts, ", "), config.GetGroupCount());
   return {};
 }

@@ -17,14 +17,6 @@ namespace {
 constexpr int kMaxHandoverAttemptCount = 10;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 
-Status RequestHandover(const Config& config, const std::string& cluster_key, NodeId primary,
-                       NodeId target) {
-  const auto loop = SystemEventLoop::Create();
-  AdministrationClient client(*loop, config, cluster_key, primary);
-  return RunUntilDone(*loop, client.SendRequest(HandoverRequest{target.index}, kHandoverTimeout))
-      .GetStatus();
-}
-
 // Finds chains of handovers that take one primary from a host to another with at least two fewer.
 // When none is left, no assignment is more even.
 class Rebalancer {
@@ -110,9 +102,17 @@ Status CheckIsMember(NodeId node_id) {
 
 }  // namespace
 
+Status RequestHandover(const Config& config, NodeId primary, NodeId target) {
+  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+  const auto loop = SystemEventLoop::Create();
+  AdministrationClient client(*loop, config, cluster_key, primary);
+  return RunUntilDone(*loop, client.SendRequest(HandoverRequest{target.index}, kHandoverTimeout))
+      .GetStatus();
+}
+
 Status SwitchPrimary(const Config& config, NodeId target) {
   RETURN_IF_ERROR(CheckIsMember(target));
-  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+  RETURN_IF_ERROR(ReadClusterKey(config).GetStatus());
   const auto check_state = [&](NodeState expected_state) -> Status {
     const NodeState state = QueryStatus(config, {target}).at(target).state;
     if (state == expected_state || state == NodeState::kPrimary) return {};
@@ -126,7 +126,7 @@ Status SwitchPrimary(const Config& config, NodeId target) {
     const std::optional<NodeId> primary =
         FindPrimary(QueryStatus(config, GetGroupMembers(target)), target);
     if (primary) {
-      status = RequestHandover(config, cluster_key, *primary, target);
+      status = RequestHandover(config, *primary, target);
       if (status.HasCode(sql_state::kInvalidAuthorizationSpecification)) break;
     }
     status = PollUntilOk(kHandoverTimeout, [&] { return check_state(NodeState::kPrimary); });

@@ -11,6 +11,8 @@
 
 namespace snapshard::cluster {
 
+// Returns once `primary` has started to hand over to `target`.
+Status RequestHandover(const Config& config, NodeId primary, NodeId target);
 // Makes the standby `target` its group's primary, and returns when it is.
 Status SwitchPrimary(const Config& config, NodeId target);
 

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "cluster/config.h"
+#include "cluster/host_protocol.h"
 #include "common/fields.h"
 #include "net/system_event_loop.h"
 #include "rpc/stream_network.h"
@@ -39,9 +40,15 @@ struct ResizeReply {
   SNAPSHARD_FIELDS(rejection, status)
 };
 
+// Fails with 55P03 while another open link has sent one. See stop_lock.h.
+struct StopLockRequest {
+  SNAPSHARD_ADDED_IN(6)
+};
+
 // A link has one outstanding request at most.
 using AdministrationRequest =
-    std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest, ResizeRequest>;
+    std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest, ResizeRequest,
+                 StopLockRequest, HostReport, HostStateRequest>;
 
 struct AdministrationReply {
   Status status;

@@ -34,6 +34,9 @@ struct NodeConfig {
   Address GetSqlAddress() const { return {host, sql_port}; }
   Address GetMainAddress() const { return sql_port != 0 ? GetSqlAddress() : GetLinkAddress(); }
   std::vector<uint16_t> GetPorts() const;
+
+  bool operator==(const NodeConfig&) const = default;
+  SNAPSHARD_FIELDS(host, port, metrics_port, sql_port, generation, group_incarnation)
 };
 
 // The zone of each host.
@@ -69,6 +72,7 @@ struct Config {
   uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
   uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.
   uint32_t voter_removal_delay_s = 30;
+  uint32_t replacement_delay_s = 600;  // 0 disables automatic replacements.
   uint32_t slow_statement_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 

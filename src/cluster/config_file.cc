@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "cluster/files.h"
+#include "cluster/membership.h"
 #include "cluster/zones.h"
 #include "common/functional.h"
 
@@ -271,6 +272,28 @@ std::string FormatZones(const HostZones& host_zones) {
   return text;
 }
 
+std::string FormatSettings(const Config& config) {
+  std::string text;
+  VisitSettings(config, Overloaded{[&](std::string_view key, const std::string& value) {
+                                     if (value.empty()) return;
+                                     text += fmt::format("{} = {}\n", key, QuoteString(value));
+                                   },
+                                   [&](std::string_view key, std::optional<bool> value) {
+                                     if (value) text += fmt::format("{} = {}\n", key, *value);
+                                   },
+                                   [&](std::string_view key, std::integral auto value, auto...) {
+                                     text += fmt::format("{} = {}\n", key, value);
+                                   }});
+  // Release 0.5.0 refuses these keys, and can read the file during an upgrade.
+  if (config.replacement_delay_s != Config().replacement_delay_s)
+    text += fmt::format("replacement_delay_s = {}\n", config.replacement_delay_s);
+  if (config.voter_removal_delay_s != Config().voter_removal_delay_s)
+    text += fmt::format("voter_removal_delay_s = {}\n", config.voter_removal_delay_s);
+  if (config.seeding_mb_per_s != Config().seeding_mb_per_s)
+    text += fmt::format("seeding_mb_per_s = {}\n", config.seeding_mb_per_s);
+  return text;
+}
+
 }  // namespace
 
 Path GetConfigFile(const Path& directory) { return MakeAbsolute(directory / "cluster.toml"); }
@@ -296,6 +319,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   reader.Read("initial_group_count", config.initial_group_count, 0, kMaxGroupCount);
   reader.Read("voter_removal_delay_s", config.voter_removal_delay_s, 1, 86'400);
+  reader.Read("replacement_delay_s", config.replacement_delay_s, 0, 1 << 25);
   reader.Read("seeding_mb_per_s", config.seeding_mb_per_s, 1, 1 << 16);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
   if (const Status status = CheckName(config.database_name); !status.IsOk()) {
@@ -323,7 +347,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
 }
 
 // toml++ would sort the keys, which puts data-10-0 before data-2-0.
-std::string FormatConfig(const Config& config) {
+std::string FormatConfig(const Config& config, bool includes_settings) {
   std::string text = fmt::format("format_version = {}\ncluster_id = \"{:016x}\"\n\n",
                                  kConfigFormatVersion, config.cluster_id);
   if (config.initial_group_count != 0)
@@ -331,21 +355,7 @@ std::string FormatConfig(const Config& config) {
   if (config.next_coordinator_generation != 0) {
     text += fmt::format("next_coordinator_generation = {}\n", config.next_coordinator_generation);
   }
-  VisitSettings(config, Overloaded{[&](std::string_view key, const std::string& value) {
-                                     if (value.empty()) return;
-                                     text += fmt::format("{} = {}\n", key, QuoteString(value));
-                                   },
-                                   [&](std::string_view key, std::optional<bool> value) {
-                                     if (value) text += fmt::format("{} = {}\n", key, *value);
-                                   },
-                                   [&](std::string_view key, std::integral auto value, auto...) {
-                                     text += fmt::format("{} = {}\n", key, value);
-                                   }});
-  // Release 0.5.0 refuses this key, and can read the file during an upgrade.
-  if (config.voter_removal_delay_s != Config().voter_removal_delay_s)
-    text += fmt::format("voter_removal_delay_s = {}\n", config.voter_removal_delay_s);
-  if (config.seeding_mb_per_s != Config().seeding_mb_per_s)
-    text += fmt::format("seeding_mb_per_s = {}\n", config.seeding_mb_per_s);
+  if (includes_settings) text += FormatSettings(config);
   text += FormatZones(config.host_zones);
   for (const auto& [node_id, node] : config.nodes) {
     text += fmt::format("\n[nodes.{}]\nhost = {}\nport = {}\nmetrics_port = {}\n",
@@ -360,7 +370,12 @@ std::string FormatConfig(const Config& config) {
 
 Result<Config> LoadConfig(const Path& file) {
   ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
-  return ParseConfig(text, MakeAbsolute(file));
+  ASSIGN_OR_RETURN(Config config, ParseConfig(text, MakeAbsolute(file)));
+  ASSIGN_OR_RETURN(const std::optional<Membership> saved, LoadMembership(config));
+  if (!saved) return config;
+  Membership merged = MergeMemberships(ExtractMembership(config), *saved);
+  RETURN_IF_ERROR(CheckMembership(config, merged));
+  return ReplaceMembership(std::move(config), std::move(merged));
 }
 
 Status SaveConfig(const Config& config) {

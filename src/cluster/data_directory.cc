@@ -144,6 +144,24 @@ Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending) {
   return is_pending ? ReplaceFile(path, "") : GetSystemFileSystem().Remove(path);
 }
 
+std::optional<uint32_t> FindDirectoryGeneration(const Config& config, NodeId member) {
+  Result<boost::json::object> identity = ReadIdentity(config.GetDataDirectory(member));
+  if (!identity.IsOk() || (*identity)["cluster_id"] != MakeIdentity(config, member)["cluster_id"])
+    return std::nullopt;
+  boost::json::error_code error;
+  const auto generation = (*identity)["generation"].to_number<uint32_t>(error);
+  return error ? std::nullopt : std::optional(generation);
+}
+
+Status RemoveDataDirectory(const Config& config, NodeId node_id) {
+  FileSystem& file_system = GetSystemFileSystem();
+  const Path path = config.GetDataDirectory(node_id);
+  const Path removed_path = path.parent_path() / "removed";
+  if (DoesFileExist(removed_path)) RETURN_IF_ERROR(file_system.Remove(removed_path));
+  RETURN_IF_ERROR(file_system.Rename(path, removed_path));
+  return file_system.Remove(removed_path);
+}
+
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id) {
   const auto file = OpenDescriptor(config.GetDataDirectory(node_id) / kLockFileName, O_RDONLY);
   return file.IsOk() ? FindLockHolder(*file) : std::nullopt;

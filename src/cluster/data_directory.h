@@ -55,6 +55,11 @@ Status TakeStopError(const Config& config, NodeId node_id);
 bool IsUploadPending(const Config& config, NodeId node_id);
 Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending);
 
+// Returns the generation of the member's directory, unless this cluster has none on this machine.
+std::optional<uint32_t> FindDirectoryGeneration(const Config& config, NodeId member);
+// An interruption leaves either the whole directory, or files that the next call removes.
+Status RemoveDataDirectory(const Config& config, NodeId node_id);
+
 // Returns the process of this machine that has the node's directory open. The calling process must
 // not be that one: closing any descriptor of a file releases its POSIX locks.
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id);

@@ -88,10 +88,7 @@ class Startup {
       return has_address_conflict_ ? exit_errors_[node_id] : Status();
     }
     if (FindNodeProcess(config_, node_id)) return {};
-    ASSIGN_OR_RETURN(Process process,
-                     Process::StartSelf({"node", "--config", config_.file, "--name",
-                                         node_id.GetName(), "--log-file", log_file},
-                                        log_file));
+    ASSIGN_OR_RETURN(Process process, StartNodeProcess(config_, node_id));
     processes_.emplace(node_id, std::move(process));
     return {};
   }
@@ -138,22 +135,6 @@ Status CheckProcessesAreKnown(const Config& config) {
   return {};
 }
 
-// Sends SIGHUP to the data nodes of this machine that `config` lacks.
-Status SignalRemovedMembers(const Config& config) {
-  const Path directory = config.ResolvePath(config.data_directory);
-  if (!DoesFileExist(directory)) return {};
-  ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(directory));
-  std::vector<NodeId> members;
-  for (const std::string& name : names) {
-    const Result<NodeId> node_id = ParseNodeName(name);
-    if (node_id.IsOk() && node_id->role == NodeRole::kData && !config.nodes.contains(*node_id))
-      members.push_back(*node_id);
-  }
-  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, members));
-  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(SIGHUP));
-  return {};
-}
-
 Status CheckReload(const Config& config, NodeId node_id, const NodeStatus& previous_status) {
   NodeStatus status;
   // A node that does not answer may be starting or paused, and handles the signal afterwards.
@@ -190,6 +171,33 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids) {
     if (node_id.role == NodeRole::kManager && directory.IsNew())
       RETURN_IF_ERROR(directory.RaiseFormatVersion(kMaxClusterVersion));
   }
+  return {};
+}
+
+Result<Process> StartNodeProcess(const Config& config, NodeId node_id) {
+  const Path log_file = config.GetLogFile(node_id);
+  return Process::StartSelf(
+      {"node", "--config", config.file, "--name", node_id.GetName(), "--log-file", log_file},
+      log_file);
+}
+
+Status SignalNode(const Config& config, NodeId node_id, int signal_number) {
+  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, {node_id}));
+  return processes.empty() ? Status() : processes.front().SendSignal(signal_number);
+}
+
+Status SignalRemovedMembers(const Config& config) {
+  const Path directory = config.ResolvePath(config.data_directory);
+  if (!DoesFileExist(directory)) return {};
+  ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(directory));
+  std::vector<NodeId> members;
+  for (const std::string& name : names) {
+    const Result<NodeId> node_id = ParseNodeName(name);
+    if (node_id.IsOk() && node_id->role == NodeRole::kData && !config.nodes.contains(*node_id))
+      members.push_back(*node_id);
+  }
+  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, members));
+  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(SIGHUP));
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "cluster/process.h"
 #include "common/functional.h"
 #include "runtime/event_loop.h"
 
@@ -15,6 +16,13 @@ Status CheckPorts(const Config& config, const std::vector<NodeId>& node_ids);
 
 // Creates the data directories of a new cluster's nodes.
 Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
+
+// Starts one node, without a wait. Requires: the log directory exists.
+Result<Process> StartNodeProcess(const Config& config, NodeId node_id);
+// Has no effect unless the node runs on this machine.
+Status SignalNode(const Config& config, NodeId node_id, int signal_number);
+// Sends SIGHUP to the data nodes of this machine that `config` lacks.
+Status SignalRemovedMembers(const Config& config);
 
 // Starts those of `node_ids` that are not running, and returns when each answers or has exited. An
 // exit is an error. If a node's address is not available to it, the started nodes are stopped

@@ -46,12 +46,17 @@ int SpawnDetached(const Path& program, std::vector<std::string> arguments, int o
 
 }  // namespace
 
+const Path& GetProgramPath() {
+  std::error_code error;
+  static const Path kPath = std::filesystem::read_symlink("/proc/self/exe", error);
+  return kPath;
+}
+
 Result<Process> Process::StartSelf(const std::vector<std::string>& arguments,
                                    const Path& output_file) {
   ASSIGN_OR_RETURN(const FileDescriptor output,
                    OpenDescriptor(output_file, O_WRONLY | O_CREAT | O_APPEND));
-  std::error_code error;
-  const Path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  const Path& program = GetProgramPath();
   pid_t pid = 0;
   if (const int error_number = SpawnDetached(program, arguments, output.Get(), pid)) {
     return MakeFileError("run", program, error_number);

@@ -35,6 +35,10 @@ class Process {
   FileDescriptor handle_;
 };
 
+// The path of this program at the first call. An upgrade that replaces the file changes the name
+// that the kernel reports.
+const Path& GetProgramPath();
+
 // Raises the soft limit on open files to the hard limit.
 void RaiseOpenFileLimit();
 // Grows the process's descriptor table now. With several threads, each doubling waits for an RCU

@@ -50,6 +50,15 @@ Result<std::string> ParseHostArgument(std::string_view argument, HostZones& host
   return host;
 }
 
+Result<std::string> RegisterHost(Config& config, std::string_view argument) {
+  const bool has_zones = !config.host_zones.empty();
+  ASSIGN_OR_RETURN(std::string host, ParseHostArgument(argument, config.host_zones));
+  if (has_zones || config.host_zones.empty()) return host;
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "--host {} names a zone, but {} has no table [zones]", argument,
+                   config.file.string());
+}
+
 std::string ZoneRisk::ToString() const {
   std::vector<std::string> parts;
   if (!groups.empty()) {

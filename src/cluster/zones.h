@@ -15,6 +15,8 @@ namespace snapshard::cluster {
 Status AssignZone(HostZones& host_zones, const std::string& host, const std::string& zone);
 // Returns the host of "HOST" or "HOST@ZONE", and adds the zone to `host_zones`.
 Result<std::string> ParseHostArgument(std::string_view argument, HostZones& host_zones);
+// The same for the option --host. It fails if that names the only zone of `config`.
+Result<std::string> RegisterHost(Config& config, std::string_view argument);
 
 // What the loss of one zone would stop.
 struct ZoneRisk {

@@ -111,11 +111,19 @@ struct AssignSequences {
   SNAPSHARD_ADDED_IN(6)
 };
 
+// Replaces the membership, which only cli::MembershipServer interprets.
+struct SetMembership {
+  uint64_t revision = 0;
+  std::string bytes;
+  SNAPSHARD_FIELDS(revision, bytes)
+  SNAPSHARD_ADDED_IN(6)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
                              RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot,
-                             RecordOverdueTime, AssignSequences>;
+                             RecordOverdueTime, AssignSequences, SetMembership>;
 
 // Returns the counter IDs of the sequences that `command` may move.
 inline std::vector<ObjectId> ListMovedSequences(const Command& command) {

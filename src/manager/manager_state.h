@@ -132,11 +132,13 @@ class ManagerState {
   const CatalogState& GetCatalog() const { return catalog_; }
   const GlobalLockTable& GetLocks() const { return locks_; }
   const ChangeLogState& GetChangeLog() const { return change_log_; }
+  const std::optional<SetMembership>& GetMembership() const { return membership_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
   SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_,
-                         skipped_ranges_, reported_indexes_, layout_, change_log_)
+                         skipped_ranges_, reported_indexes_, layout_, change_log_,
+                         AddedIn<6>(membership_))
 
  private:
   struct Step;
@@ -161,6 +163,7 @@ class ManagerState {
   void Apply(const ChangeLayout& command, Step& step);
   void Apply(const RecordRestoreBounds& command, Step& step);
   void Apply(const change_log_protocol::ChangeSlot& command, Step& step);
+  void Apply(const SetMembership& command, Step& /*step*/) { membership_ = command; }
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
@@ -195,6 +198,7 @@ class ManagerState {
   std::shared_ptr<const BucketLayout> layout_;
   std::map<GroupId, uint64_t> reported_indexes_;  // The highest in any RecordRestoreBounds.
   ChangeLogState change_log_;
+  std::optional<SetMembership> membership_;
 };
 
 }  // namespace snapshard::manager

@@ -8,6 +8,7 @@ Found by a model-run test of the quorum check. Release 0.5.0 has no check at all
 - Got: both exit with 0, in 5 of 10 attempts.
 - Cause: each command reads the members' status and then sends SIGTERM. Nothing reserves the right to stop.
 
-Open. A file lock would cover only members on one machine. The group's primary has to grant one stop at a time, which needs a new request.
+Fix: from cluster version 6 on, the command takes a lock on each running member of the group, which lasts as long as its link, and checks the quorum again. A file lock would cover only one machine,
+and a grant by the primary alone would not survive the handover that the stop itself causes.
 
 Test: `tests/regressions/commands/concurrent_stops_break_quorum.py`.

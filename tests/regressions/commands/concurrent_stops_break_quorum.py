@@ -5,8 +5,7 @@ Trigger: operator error
 Promise: "`cluster stop` refuses to stop a member that its group needs for a quorum" (docs/operations.md)
 Expected: one command refuses, as when they run one after the other (the control).
 Got: both succeed, and the group has no quorum.
-Cause: StopNode() (src/cli/cluster_commands.cc) reads the members' status and then sends SIGTERM. Nothing reserves the right to stop.
-Open: the commands usually run on different hosts, so the group's primary would have to grant each stop.
+Cause: StopNode() (src/cli/cluster_commands.cc) read the members' status and then sent SIGTERM. Nothing reserved the right to stop.
 """
 
 import concurrent.futures
