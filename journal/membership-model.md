@@ -84,3 +84,13 @@ Generations need two more rules, which neither model covers. A returning member 
 B loses its disk, and reaches only a replaced A that still runs with two voters in its log. B cannot distinguish that from an ordinary restart beside an absent C, so only its configuration can tell it.
 
 The delay is 30 s. A removal costs nothing if C's process has died, because a restarted C awaits both peers anyway. It costs availability only if C was cut off or paused, and returns while A is down.
+
+[The second model](../tests/models/voter_removal.py) has the built rules, with each vote and report as a step. Each of its five rules has a counterexample, and these searches have none:
+
+| Campaigns | Changing entries | Restarts | States |
+|--:|--:|--:|--:|
+| 2 | 2 | 1 | 294,301 |
+| 2 | 4 | 1 | 3,516,711 |
+
+A search with four changing entries and two restarts did not fit in 8 GB, so only the random walk covers several restarts.
+Another random test found that a non-voter which had missed a replacement never returned under load: the primary told it only with a heartbeat, which a busy log does not send.

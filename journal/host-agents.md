@@ -1,0 +1,46 @@
+# Replacing a dead host without an operator
+
+## The problem
+
+With 200 nodes a machine dies every few weeks. At 0.5.0 its groups still had two copies 180 s later, with other hosts idle. An operator ran one command for each member, copied `cluster.toml` to every host,
+reloaded them, and started the new nodes. The [removal of a voter](membership-model.md) keeps such a group available, but restores no copy.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who starts a node on a host? | One process for all members of a host, as in CockroachDB and TiKV | Rejected: each node is its own process |
+| | Idle spare nodes that get a role, as in FoundationDB | Rejected: a node's name, ports and directory are fixed at its start, and nobody would delete old directories |
+| | **An agent that does the operator's steps** | Chosen. No node code changes, and a cluster without agents behaves as before |
+| How do nodes learn the membership? | Each one subscribes to the managers | Rejected: it needs a saved copy anyway, to start without them, and adds 200 links |
+| | The agent rewrites `cluster.toml` | Rejected: configuration management would undo it |
+| | **A second file, which `LoadConfig()` merges** | Chosen. Commands see it too |
+| How do commands change it? | Compare and set, through the managers | Rejected: after a power loss the managers themselves wait for the replacement |
+| | A revision number in `cluster.toml` | Rejected on paper: a file that was edited on a host without an agent has no revision, and would lose to the log |
+| | **A merge by generations** | Chosen. `next_coordinator_generation` already tells a removal from an addition, so no key is new. A test merges all pairs of versions of random histories |
+| What shows that a member is dead? | Its agent is silent | Rejected: the nodes outlive their agent |
+| | **Its primary has removed it from the voters, and has no link to it** | Chosen. The replacement then cannot affect a quorum. It also covers a dead disk on a live host |
+
+No model was extended for this, because a replacement is still a new generation of one member, which the simulation injects at random moments, now also beside a non-voter.
+
+## Measurements
+
+Hosts as network namespaces, one writer for each group, small data, the default delays, and a machine with three times as many runnable threads as cores. One run each:
+
+| Fault | 0.5.0 | Now |
+|---|---|---|
+| A member is down for 60 s, and the other standby restarts | No commit for 40 s, until an operator acted | Longest gap 0.1 s, for a data group and for the managers |
+| The same, but the primary restarts | Not measured | 0.1 s |
+| A zone is lost, and 90 s later a host of another zone restarts | The same outage | Writes resume 0.3 s after the start |
+
+## Not built
+
+- **A drain with three copies throughout.** A group has three member indexes, so the old member is fenced before the new one has its data. The cheapest fix needs no fourth voter: the target's agent downloads a checkpoint into
+  `transfers/from-N` of the future directory while the old member still runs, and the managers raise the generation only then. A download resumes by fingerprints, so the new member fetches only the files that have changed.
+  It needs `Service::kCheckpoint` to accept a client that is no peer.
+- **A power loss with one dead machine and no command.** Two restarted members cannot exclude that the third had a commit with one of them, whose disk is old. A data group could resume if its better log reaches the write position that the
+  managers record, and take a term above the registered one. The managers have no such record, so they need the operator or five members.
+- **Recovery after the loss of a majority**, when the survivor lags. It would replay the archive onto the survivor, list the transactions that the managers have committed beyond that, and skip a range of IDs.
+- **Coordinators** are not replaced, and a host that joins gets members only by a drain or a failure.
+- **The agent is not in the simulation.** It starts processes and reads files, so only its planner and the merge have deterministic tests.
+- A new manager primary starts `replacement_delay_s` again. The memory of a host's running nodes is not reduced when it gets another member.
