@@ -174,7 +174,11 @@ class HostAgent {
         is_member ? FindDirectoryGeneration(config_, node_id) : std::nullopt;
     if (stored_generation && *stored_generation < generation) return RetireMember(node_id);
     if (!IsLocal(node_id)) return {};
-    if (FindNodeProcess(config_, node_id)) return HandOverIfDraining(node_id);
+    if (FindNodeProcess(config_, node_id)) {
+      // The delay lets `remove-coordinator` save the configuration after it has stopped the node.
+      restart_times_[node_id] = Clock::now() + kRestartDelay;
+      return HandOverIfDraining(node_id);
+    }
     // A member of a new group must wait for `cluster prepare`.
     if (is_member && !stored_generation && !IsSeedable(node_id)) return {};
     if (Clock::now() < restart_times_[node_id]) return {};

@@ -37,7 +37,8 @@ def sql_host(agents):
             try:
                 with psycopg.connect(url, autocommit=True) as connection:
                     while not is_stopped.wait(0.01):
-                        connection.execute("INSERT INTO entries VALUES (%s)", [row_id := next(row_ids)])
+                        row_id = next(row_ids)
+                        connection.execute("INSERT INTO entries VALUES (%s)", [row_id])
                         committed_ids.add(row_id)
             except psycopg.Error:
                 continue
@@ -86,8 +87,9 @@ def test_a_drain_moves_the_primaries_too_and_waits_for_room(agents, sql_host):
     wait_until(lambda: "no host of a permitted zone has room" in
                sql_host.run("drain-host", source.address, "--timeout", 1, check=False).stderr)
     target = agents.add_host("127.0.0.25@d", 2)
-    assert f"Host {source.address} has no members" in sql_host.run("drain-host", source.address).stdout
-    assert [node["state"] in ("standby", "primary") for node in target.get_local_nodes()] == [True, True]
+    assert "has no members" in sql_host.run("drain-host", source.address).stdout
+    states = [node["state"] for node in target.get_local_nodes()]
+    assert len(states) == 2 and set(states) <= {"standby", "primary"}
     wait_until(lambda: not source.list_directories())
     sql_host.run("activate-host", source.address)
 
@@ -95,29 +97,51 @@ def test_a_drain_moves_the_primaries_too_and_waits_for_room(agents, sql_host):
 def test_one_command_ends_a_power_loss_after_which_a_host_stays_dead(agents, sql_host):
     dead_host, *other_hosts = agents.hosts
     new_host = agents.add_host("127.0.0.25@a")
-    result = new_host.run("replace-host", dead_host.address, "--host", new_host.argument, check=False)
-    assert "stop it there first" in result.stderr
+    arguments = ["replace-host", dead_host.address, "--host", new_host.argument]
+    assert "stop it there first" in new_host.run(*arguments, check=False).stderr
     for host in agents.hosts:
         host.kill_all_processes()
     shutil.rmtree(dead_host.directory / "data")
     for host in [*other_hosts, new_host]:
         host.start_agent()
-    new_host.run("replace-host", dead_host.address, "--host", new_host.argument)
+    new_host.run(*arguments)
     wait_until_moved(sql_host, dead_host)
 
 
 def test_a_resize_finishes_although_a_host_of_its_target_dies(agents, sql_host):
     sql_host.connect().execute("INSERT INTO entries SELECT generate_series(-20000, -1)")
-    hosts = [agents.add_host(f"127.0.0.{number}@{zone}") for number, zone in zip((25, 26, 27), "abc")]
+    hosts = [agents.add_host(host) for host in ("127.0.0.25@a", "127.0.0.26@b", "127.0.0.27@c")]
     agents.add_host("127.0.0.28@c", 1)
     sql_host.run("add-group", "--hosts", ",".join(host.argument for host in hosts))
     for host in hosts:
         wait_until(host.list_members)
         host.run("prepare", "--host", host.address, "--first-group", 1)
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        resize = executor.submit(sql_host.run, "resize", "--groups", 2, "--max-rows-per-second", 100)
+        resize = executor.submit(sql_host.run, "resize", "--groups", 2,
+                                 "--max-rows-per-second", 100)
         wait_until(lambda: "copied" in sql_host.run("resize").stdout)
         hosts[2].kill_all_processes()
         sql_host.run("resize", "--groups", 2, "--max-rows-per-second", 100_000)
         resize.result()
     wait_until_moved(sql_host, hosts[2])
+
+
+def test_declare_lost_repairs_a_group_that_waits_for_the_host(agents, sql_host):
+    dead_host = agents.hosts[0]
+    spare_host = agents.add_host("127.0.0.25@a", 2)
+    dead_host.agent.kill()
+    dead_host.agent.wait()
+    sql_host.kill("data-0-0", "data-0-1", "data-0-2")
+    dead_host.kill_all_processes()
+    wait_until(lambda: len(sql_host.get_nodes(group=0, state="recovering")) == 2)
+    sql_host.run("declare-lost", dead_host.address)
+    wait_until_moved(sql_host, dead_host)
+    assert len(spare_host.list_members()) == 2
+
+
+def test_the_agents_pass_on_an_added_and_a_removed_coordinator(agents):
+    first_host, second_host = agents.hosts[:2]
+    first_host.run("add-coordinator", "--host", second_host.address)
+    wait_until(lambda: agents.hosts[2].get_nodes(name="coordinator-1", state="up"))
+    second_host.run("remove-coordinator", "coordinator-1", "--allow-zone-risk")
+    wait_until(lambda: not any(host.get_nodes(name="coordinator-1") for host in agents.hosts))

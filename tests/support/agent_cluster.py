@@ -26,7 +26,8 @@ class Host(Cluster):
                  "--max-members", str(self.max_member_count)], stdout=log_file, stderr=log_file)
 
     def get_local_nodes(self):
-        return [node for node in self.get_nodes() if node["link_address"].startswith(f"{self.address}:")]
+        return [node for node in self.get_nodes()
+                if node["link_address"].startswith(f"{self.address}:")]
 
     def list_members(self):
         return [node["name"] for node in self.get_local_nodes() if node["role"] != "coordinator"]
@@ -38,6 +39,7 @@ class Host(Cluster):
         if self.agent is not None:
             self.agent.kill()
             self.agent.wait()
+
         # It also finds a node that has only just started, or that the configuration has moved.
         def kill_nodes():
             pids = subprocess.run(["pgrep", "-f", f"node --config {self.config_file} "],
@@ -76,12 +78,14 @@ def run_agent_cluster(directory, member_hosts, coordinator_host, group_count=1, 
                               coordinator_host, "--groups", group_count, "--coordinators", 1,
                               "--event-loops", 2, "--port", first_port)
         lines = [f"{key} = {value}\n" for key, value in settings.items()]
-        cluster.bootstrap.config_file.write_text("".join(lines) + cluster.bootstrap.config_file.read_text())
+        config_file = cluster.bootstrap.config_file
+        config_file.write_text("".join(lines) + config_file.read_text())
         try:
             for argument in [*member_hosts, coordinator_host]:
                 cluster.add_host(argument, is_founding=True)
             cluster.bootstrap.wait_until_recovered()
-            wait_until(lambda: all((host.directory / "membership.toml").exists() for host in cluster.hosts))
+            wait_until(lambda: all((host.directory / "membership.toml").exists()
+                                   for host in cluster.hosts))
             yield cluster
         finally:
             for host in cluster.hosts:
