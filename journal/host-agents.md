@@ -33,6 +33,16 @@ Hosts as network namespaces, one writer for each group, small data, the default 
 | The same, but the primary restarts | Not measured | 0.1 s |
 | A zone is lost, and 90 s later a host of another zone restarts | The same outage | Writes resume 0.3 s after the start |
 
+On loopback addresses, with the two delays cut to a few seconds:
+
+| Run | Result |
+|---|---|
+| Ten hosts are destroyed one after another, under transfers. Each time another host restarts with its current, an old or an empty disk, and half of the dead hosts return. Only a spare host is added | 23,181 commits. None is lost, no aborted one appears, and every sum and `cluster verify` are right. Three copies again 3 to 7 s after the delays |
+| A host with 400 MB is replaced, three times, at 300 transfers/s on 4 cores that all nodes share | The p99 is 23 ms before, and 35, 19 and 30 ms during the 5 s of the copies |
+
+The recorder and its checks were written with the feature, so they are no independent history. Two earlier runs of it stalled before their checks, by faults of the script: a new host had only the bootstrap file after all
+three managers had moved, which the manual now covers, and a returned host took members that the script expected elsewhere. Nothing ran on the reference layout.
+
 ## Not built
 
 - **A drain with three copies throughout.** A group has three member indexes, so the old member is fenced before the new one has its data. The cheapest fix needs no fourth voter: the target's agent downloads a checkpoint into

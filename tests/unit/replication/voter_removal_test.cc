@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "unit/replication/raft_model.h"
 #include "unit/replication/test_group.h"
 
 namespace snapshard::replication {
@@ -147,6 +148,30 @@ TEST_F(VoterRemovalTest, NonVoterDoesNotStandInForAVoter) {
   EXPECT_FALSE(group_.Commit(1, 10s));
   Restart(1);
   ExpectRecovery(0);
+}
+
+// Otherwise it could be elected with the vote of the replaced member, which still runs.
+TEST(VoterGenerationTest, NonVoterReturnsOnlyOnceItKnowsOfAReplacement) {
+  ASSERT_TRUE(ActivateClusterVersion(6).IsOk());
+  RaftModel model(1, kSecondStandbyWait, {}, /*voter_removal_delay=*/1s);
+  const auto run_machines = [&](const std::vector<size_t>& machines, bool holds_hellos) {
+    for (int step = 0; step < 20; ++step) {
+      model.Settle(machines, [&](const RaftModel::Packet& packet) {
+        return holds_hellos && packet.receiver == 2 && packet.Holds<Hello>();
+      });
+      model.AdvanceTime(0, kHeartbeatInterval);
+    }
+  };
+  model.Settle();
+  run_machines({0, 1}, false);
+  ASSERT_EQ(model.GetRaft(0).FindNonVoter(), 2);
+  const size_t new_machine = model.Replace(1);
+  run_machines({0, new_machine}, false);
+  run_machines({0, 2, new_machine}, true);
+  EXPECT_EQ(model.GetRaft(2).GetLog().GetLast(), model.GetRaft(0).GetLog().GetLast());
+  EXPECT_EQ(model.GetRaft(0).FindNonVoter(), 2);
+  run_machines({0, 2, new_machine}, false);
+  EXPECT_EQ(model.GetRaft(0).FindNonVoter(), std::nullopt);
 }
 
 }  // namespace
