@@ -104,6 +104,12 @@ SELECT DISTINCT customer_id FROM orders ORDER BY 1 LIMIT 5;
 SELECT DISTINCT ON (customer_id) customer_id, id FROM orders ORDER BY customer_id, placed_at DESC LIMIT 5;
 -- page of a DISTINCT join
 SELECT DISTINCT c.id, c.name FROM customers c JOIN orders o ON o.customer_id = c.id WHERE o.total < 50 ORDER BY c.id LIMIT 5;
+-- page of a semi join with a rare value
+SELECT id FROM customers c WHERE EXISTS (SELECT FROM orders o WHERE o.customer_id = c.id AND o.placed_at > 2 * :count - 4000) ORDER BY id LIMIT 10;
+-- latest row for each key
+SELECT id, (SELECT max(placed_at) FROM orders WHERE customer_id = c.id) FROM customers c WHERE id < 50;
+-- unused left join
+SELECT count(*) FROM orders o LEFT JOIN customers c ON c.id = o.customer_id WHERE o.placed_at < 20000;
 -- page of UNION ALL
 SELECT placed_at, total FROM orders UNION ALL SELECT created_at, amount FROM entries ORDER BY 1 DESC LIMIT 10;
 -- page by row number

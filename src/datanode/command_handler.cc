@@ -109,7 +109,8 @@ void CommandHandler::Run(const SampleRows& command, ReplySender send_reply) {
   }
   const auto sampler = std::make_shared<RowSampler>(command, overlay_);
   RunBlockingCall(
-      scan_worker_, [sampler, &store = state_.GetRowStore()] { return sampler->ReadStore(store); },
+      sampling_worker_,
+      [sampler, &store = state_.GetRowStore()] { return sampler->ReadStore(store); },
       lifetime_.Guard(
           [this, sampler, send_reply = std::move(send_reply)](const Status& status) mutable {
             if (!status.IsOk()) return send_reply(status);

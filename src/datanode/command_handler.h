@@ -15,12 +15,14 @@ class CommandHandler {
   using ReplySender = Function<void(const Result<std::string>& encoded_reply)>;
 
   CommandHandler(EventLoop& loop, const GroupState& state, const VersionOverlay& overlay,
-                 ReplicatedLog& log, LogWriter& log_writer, Worker& scan_worker)
+                 ReplicatedLog& log, LogWriter& log_writer, Worker& scan_worker,
+                 Worker& sampling_worker)
       : loop_(loop),
         state_(state),
         overlay_(overlay),
         log_(log),
         scan_worker_(scan_worker),
+        sampling_worker_(sampling_worker),
         erasure_driver_(state, log, log_writer) {}
 
   ErasureDriver& GetErasureDriver() { return erasure_driver_; }
@@ -40,6 +42,8 @@ class CommandHandler {
   const VersionOverlay& overlay_;
   const ReplicatedLog& log_;
   Worker& scan_worker_;
+  // A statement can wait for SampleRows, so it has the normal priority, unlike `scan_worker_`.
+  Worker& sampling_worker_;
   ErasureDriver erasure_driver_;
   BucketLoadMeter bucket_load_meter_{loop_};
   // A sample is read from the log, so transactions do no work for it. Requests share a running one.

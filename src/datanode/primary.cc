@@ -53,7 +53,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                [this] { heartbeat_sender_.RequestHeartbeat(); }),
       slot_hold_keeper_(state, log, log_writer_, options.max_slot_backlog_size),
       command_handler_(environment.loop, state, transactions_.GetOverlay(), log, log_writer_,
-                       workers.scan_worker),
+                       workers.scan_worker, workers.move_worker),
       context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
                                   mirror_, fragment_decoder, workers.read_worker,
                                   workers.scan_worker, resizer_, command_handler_}),

@@ -70,30 +70,42 @@ Status RowSampler::ReadStoredRows(const RowStore& store, const KeyRange& range, 
         std::max(row_quota / kBlockRowCount, std::min(row_quota, kMinBlockCount));
     ASSIGN_OR_RETURN(bounds, store.SampleKeys(range, range_count));
   }
-  bounds.insert(bounds.begin(), range.begin);
-  bounds.push_back(range.end);
-  const size_t block_count = bounds.size() - 1;
-  const size_t first_block_index = blocks_.size();
-  size_t sampled_count = 0;
-  for (size_t index = 0; index < block_count; ++index) {
-    // The last block is read from the end, because queries often ask for the newest rows.
-    const KeyRange part{bounds[index], bounds[index + 1], index > 0 && index + 1 == block_count};
-    if (IsEmpty(part)) continue;
+  const size_t block_count = bounds.size() + 1;
+  // Returns the number of added rows.
+  const auto add_blocks = [&](const KeyRange& part) -> Result<size_t> {
     size_t visited_count = 0;
+    size_t added_count = 0;
     size_t size_bytes = 0;
     const auto add_row = [&](std::string_view key, std::string_view value) {
       // Multiples of the golden ratio are spread evenly, and unlike a stride they match no period.
       const uint64_t rank = visited_count++ * 0x9e3779b97f4a7c15;
       if (reads_all_rows && rank > UINT64_MAX / stride) return true;
-      if (reads_all_rows || visited_count == 1) blocks_.emplace_back();
+      if (reads_all_rows || visited_count == 1) blocks_.push_back({.row_weight = 1});
       blocks_.back().rows.emplace_back(key, value.substr(0, kMaxRowSize + 1));
-      ++sampled_count;
+      ++added_count;
       size_bytes += key.size() + value.size();
       return size_bytes < kMaxReplySize / block_count;
     };
-    RETURN_IF_ERROR(store.ScanStoredRows(
-        part, reads_all_rows ? 4 * kMaxRowCount : (row_quota + block_count - 1) / block_count,
-        add_row));
+    const size_t key_count = reads_all_rows ? 4 * kMaxRowCount : (row_quota - 1) / block_count + 1;
+    if (!IsEmpty(part)) RETURN_IF_ERROR(store.ScanStoredRows(part, key_count, add_row));
+    return added_count;
+  };
+  // The oldest and the newest rows extend the histograms. They are often unlike the others, so they
+  // represent only themselves.
+  if (!bounds.empty()) {
+    RETURN_IF_ERROR(add_blocks({range.begin, bounds.front()}).GetStatus());
+    RETURN_IF_ERROR(add_blocks({bounds.back(), range.end, /*is_reverse=*/true}).GetStatus());
+  }
+  const size_t first_block_index = blocks_.size();
+  size_t sampled_count = 0;
+  for (size_t index = 0; index < bounds.size(); ++index) {
+    ASSIGN_OR_RETURN(
+        const size_t count,
+        add_blocks({bounds[index], index + 1 < bounds.size() ? bounds[index + 1] : range.end}));
+    sampled_count += count;
+  }
+  if (sampled_count == 0) {
+    ASSIGN_OR_RETURN(sampled_count, add_blocks(range));
   }
   for (Block& block : std::span(blocks_).subspan(first_block_index))
     block.row_weight = stored_count / static_cast<double>(sampled_count);

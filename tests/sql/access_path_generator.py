@@ -8,6 +8,7 @@ ROW_COUNT = 300
 SAMPLED_ROW_COUNT = 20000  # Their sample lasts for over 20 s.
 TEXTS = ["", "a", "ab", "abc", "a%", "a_c", "a\\", "b", "é", "éa", "\U0010ffff", "a\U0010ffffb"]
 PATTERNS = ["a%", "ab_", "%b", "_", "", "a", "a\\%", "a\\_%", "a\\\\", "é%", "\U0010ffff%", None]
+EXPRESSIONS = ["^ab", "^ab?", "^abc*$", "^a_c", "^ab|^b", "^aé{0}", "^.b", "^"]
 COLUMNS = ["owner", "size", "amount", "label"]
 DIRECTIONS = ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 
@@ -66,6 +67,7 @@ class AccessPathGenerator:
         return self.random.choice([
             f"{column} IS NULL",
             f"{column} IS NOT NULL",
+            f"{column} IS NOT DISTINCT FROM {low}",
             f"{column} = {low}",
             f"{column} BETWEEN {low} AND {high}",
             f"{column} {self.random.choice(['<', '>='])} {low}",
@@ -148,7 +150,9 @@ class AccessPathGenerator:
         elif choice < 0.4:
             condition = " OR ".join(self.generate_key_condition() for _ in range(2))
         elif choice < 0.55:
-            condition = self.random.choice(["true", "id % 4 = 1"])
+            condition = self.random.choice([
+                "true", "id % 4 = 1", f"label ~ '{self.random.choice(EXPRESSIONS)}'",
+                f"starts_with(label, '{self.random.choice(TEXTS)}')"])
         else:
             condition = self.generate_key_condition()
         statement = self.random.choice([

@@ -112,7 +112,8 @@ class PathBuilder {
     }
     path.estimate.row_count = ApplySelectivity(row_count, path.remaining_conjuncts);
     double scanned_count = row_count;
-    if ((is_ordered && preference_.has_limit) || has_order_prefix) {
+    if ((is_ordered && preference_.has_limit) ||
+        (has_order_prefix && analysis_.AssumesSelectiveConditions())) {
       scanned_count = std::max(row_count * (is_ordered ? kLimitFraction : kOrderPrefixFraction),
                                std::min(row_count, kMinGuessedRowCount));
     }
@@ -194,8 +195,14 @@ class PathBuilder {
   }
 
   // Whether the next key of `scan` may be NULL.
-  static bool CanLookUpNull(const IndexDefinition& index, const physical::Scan& scan) {
-    return scan.HasLookupKey() || !index.is_global;  // The route needs a value.
+  bool CanLookUpNull(const IndexDefinition& index, const physical::Scan& scan) const {
+    if (scan.HasLookupKey()) return true;
+    if (index.is_global) return false;  // Its route needs a value.
+    const auto next = std::ranges::find(keys_, nullptr, [&](const ExpressionPtr& key) {
+      return FindNullTest(key, Comparison::kEqual);
+    });
+    return analysis_.AssumesSelectiveConditions() ||
+           (next != keys_.end() && FindEquality(*next, /*allows_array=*/true) != nullptr);
   }
 
   // The first preferred key that is not constant.
@@ -435,8 +442,8 @@ std::vector<Conjuncts> SplitDisjunction(const TableReference& source, const Conj
     const AccessPath branch_path = ChooseAccessPath(source, scan, {}, analysis, /*is_branch=*/true);
     has_range |= !branch_path.scan.HasLookupKey();
     cost += branch_path.estimate.cost;
-    // Only statistics, which need cluster version 6, correct the guess that ranges are narrow.
-    if (!branch_path.scan.HasKeyCondition() || (has_range && GetActiveClusterVersion() < 6) ||
+    if (!branch_path.scan.HasKeyCondition() ||
+        (has_range && !analysis.AssumesSelectiveConditions()) ||
         ((has_range || compares_costs) && cost >= path.estimate.cost))
       return {};
     exclusions.push_back(MakeNot(MakeBooleanTest(branch, true)));

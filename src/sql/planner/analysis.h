@@ -162,6 +162,11 @@ class StatementAnalysis {
   Statistics* GetStatistics() const { return statistics_; }
   void SetStatistics(Statistics* statistics) { statistics_ = statistics; }
 
+  // Whether the guesses use an index for IS NULL, for ranges in an OR and for a part of an order.
+  // On a large table, that can be far faster or slower than a table scan.
+  bool AssumesSelectiveConditions() const { return assumes_selective_conditions_; }
+  void AssumeSelectiveConditions() { assumes_selective_conditions_ = true; }
+
   // Has either all tables that the statement scans or none.
   RowCounts& GetTableRowCounts() { return table_row_counts_; }
   // The estimated sizes of the WITH queries that have been optimized, by index.
@@ -176,6 +181,7 @@ class StatementAnalysis {
 
   BoundStatement& statement_;
   Statistics* statistics_ = nullptr;
+  bool assumes_selective_conditions_ = false;
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;

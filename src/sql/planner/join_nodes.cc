@@ -55,6 +55,7 @@ class JoinBuilder {
   }
 
   Subplan Build() {
+    if (IsRedundant()) return builder_.Build(left_node_, request_);
     const ColumnSet right_outer_columns = analysis_.GetOuterColumns(right_node_);
     AddColumns(right_outer_columns, columns_);
     const bool is_lateral = Intersects(right_outer_columns, left_columns_);
@@ -98,6 +99,20 @@ class JoinBuilder {
 
  private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // Whether it is a left join by a unique key, none of whose right columns is used.
+  bool IsRedundant() const {
+    if (kind_ != JoinKind::kLeft || !HasSampledMatches(right_node_, analysis_) ||
+        Intersects(GetDefinedColumns(right_node_), request_.columns) ||
+        HasSideEffects(right_node_) ||
+        std::ranges::any_of(conjuncts_, [](const ExpressionPtr& conjunct) {
+          return conjunct->Has(Expression::kVolatile);
+        }))
+      return false;
+    const TableReference& source = *FindScannedTable(right_node_);
+    const physical::Scan scan = ChooseAccessPath(source, conjuncts_, {}, analysis_).scan;
+    return scan.is_point && !scan.array_index && !builder_.FindRowKeyColumn(source);
+  }
 
   // A method that suits only a few left rows must not rest on statistics, which can be far too low.
   double BoundLeftRowCount(const Subplan& left) const {

@@ -267,6 +267,7 @@ class JoinOrderer {
     ColumnSet lateral_columns;  // Of other relations.
     Estimate estimate;
     std::vector<size_t> condition_indexes;  // Of the conditions that reference it.
+    size_t semi_join_key_count = 0;         // Positive if AddAsRelation() has added it.
   };
   struct Condition {
     ExpressionPtr conjunct;
@@ -353,7 +354,8 @@ class JoinOrderer {
     AddColumns(right_columns, columns_);
     relations_.push_back({.node = MakeNode(std::move(distinct), std::move(join.right)),
                           .columns = right_columns,
-                          .estimate = right});
+                          .estimate = right,
+                          .semi_join_key_count = join.conjuncts.size()});
     for (ExpressionPtr& conjunct : join.conjuncts) AddCondition(std::move(conjunct));
     return true;
   }
@@ -565,9 +567,17 @@ class JoinOrderer {
         return true;
       });
       PlanNode& node = relations_[index].node;
-      tree = index == order[0] ? MakeFilter(std::move(join_conjuncts), std::move(node))
-                               : MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts))},
-                                          std::move(tree), std::move(node));
+      if (index == order[0]) {
+        tree = MakeFilter(std::move(join_conjuncts), std::move(node));
+      } else if (const size_t key_count = relations_[index].semi_join_key_count;
+                 key_count > 0 && join_conjuncts.size() == key_count) {
+        // It does not supply the keys after all. Unlike a DISTINCT, a semi join batches look-ups.
+        tree = MakeNode(Join{JoinKind::kSemi, MakeAnd(std::move(join_conjuncts))}, std::move(tree),
+                        std::move(node.children[0]));
+      } else {
+        tree = MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts))}, std::move(tree),
+                        std::move(node));
+      }
       for (SubqueryJoin& join : joins) {
         tree = EvaluateOuterSubqueries(join, std::move(tree));
         tree = MakeNode(Join{join.kind, MakeAnd(std::move(join.conjuncts))}, std::move(tree),

@@ -1,5 +1,7 @@
 #include "sql/planner/key_conditions.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/cluster_version.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/expression/evaluator.h"
@@ -53,6 +55,19 @@ std::vector<ExpressionPtr> ListElements(const Expression& array) {
   return elements;
 }
 
+// Returns some text with which every match of the regular expression `pattern` starts.
+std::string_view FindRegexPrefix(std::string_view pattern) {
+  if (!pattern.starts_with('^') || pattern.find('|') != std::string_view::npos) return {};
+  pattern.remove_prefix(1);
+  const auto is_literal = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_@/:").find(character) != std::string_view::npos;
+  };
+  const size_t size = std::ranges::find_if_not(pattern, is_literal) - pattern.begin();
+  // What follows can make the last character optional.
+  return pattern.substr(0, size == pattern.size() || size == 0 ? size : size - 1);
+}
+
 class ConditionFinder {
  public:
   ConditionFinder(const ColumnSet& table_columns, StatementAnalysis& analysis)
@@ -60,19 +75,20 @@ class ConditionFinder {
 
   void AddConditions(const Expression& conjunct, std::vector<KeyCondition>& conditions) {
     if (conjunct.kind == kOr) return AddDisjunction(conjunct, conditions);
-    if (conjunct.kind == kCall && conjunct.function.definition->name == "~~")
-      return AddPatternRange(conjunct, conditions);
+    if (conjunct.kind == kCall) return AddPatternRange(conjunct, conditions);
     if (conjunct.kind == kIsNull)
       return AddNullTest(conjunct.arguments[0], Comparison::kEqual, conditions);
     // Without statistics, these would be guessed to be as selective as any other condition.
     if (analysis_.GetStatistics() != nullptr) {
       if (conjunct.kind == kIsNotNull)
         return AddNullTest(conjunct.arguments[0], Comparison::kNotEqual, conditions);
-      const Expression& flag = conjunct.kind == kNot ? *conjunct.arguments[0] : conjunct;
-      if (flag.kind == kColumn && table_columns_.contains(flag.index)) {
-        return conditions.push_back({.keys = {MakeColumn(flag.index, flag.type)},
-                                     .values = {MakeBoolConstant(&flag == &conjunct)}});
+      const Expression& operand = conjunct.kind == kNot ? *conjunct.arguments[0] : conjunct;
+      if (operand.kind == kColumn && table_columns_.contains(operand.index)) {
+        return conditions.push_back({.keys = {MakeColumn(operand.index, operand.type)},
+                                     .values = {MakeBoolConstant(&operand == &conjunct)}});
       }
+      if (conjunct.kind == kNot && operand.kind == kIsDistinct)
+        return AddIdentityTest(operand.arguments[0], operand.arguments[1], conditions);
     }
     const bool is_array = conjunct.kind == kAny && conjunct.function.definition == nullptr &&
                           conjunct.comparison == Comparison::kEqual;
@@ -122,6 +138,21 @@ class ConditionFinder {
                           .is_null = true});
   }
 
+  // IS NOT DISTINCT FROM, and so IS TRUE and IS FALSE. Requires: there are statistics.
+  void AddIdentityTest(const ExpressionPtr& key, const ExpressionPtr& value,
+                       std::vector<KeyCondition>& conditions) {
+    if (key->type.Is(TypeId::kRecord) || !UsesTable(key)) return;
+    TruthTest::Outcome is_null = TruthTest::kError;
+    if (value->kind == kConstant) {
+      is_null = value->value.IsNull() ? TruthTest::kTrue : TruthTest::kFalse;
+    } else if (IsParameterExpression(*value)) {
+      is_null = analysis_.GetStatistics()->EvaluateCondition(MakeIsNull(value));
+    }
+    if (is_null == TruthTest::kTrue) AddNullTest(key, Comparison::kEqual, conditions);
+    if (is_null == TruthTest::kFalse)
+      AddConditions(*MakeComparison(Comparison::kEqual, key, value), conditions);
+  }
+
   static void AddIntegerCondition(KeyCondition condition, std::vector<KeyCondition>& conditions) {
     condition.keys[0] = SkipRelabeling(condition.keys[0]->arguments[0]);
     condition.comparison = MakeInclusive(condition.comparison);
@@ -155,16 +186,22 @@ class ConditionFinder {
     conditions.push_back(std::move(condition));
   }
 
-  // Text sorts bytewise, so the matches of a LIKE pattern lie in the range of its literal prefix.
-  void AddPatternRange(const Expression& like, std::vector<KeyCondition>& conditions) {
-    const ExpressionPtr& key = SkipRelabeling(like.arguments[0]);
-    const Expression& pattern = *like.arguments[1];
+  // Text sorts bytewise, so the matches of a pattern lie in the range of its literal prefix.
+  void AddPatternRange(const Expression& call, std::vector<KeyCondition>& conditions) {
+    const std::string& name = call.function.definition->name;
+    if ((name != "~~" && name != "~" && name != "starts_with" && name != "^@") ||
+        call.arguments.size() != 2)
+      return;
+    const ExpressionPtr& key = SkipRelabeling(call.arguments[0]);
+    const Expression& pattern = *call.arguments[1];
     if (!UsesTable(key) || !(key->type.Is(TypeId::kText) || key->type.Is(TypeId::kVarchar))) return;
-    if (pattern.kind != kConstant)
-      return AddUnknownPatternRange(key, like.arguments[1], conditions);
-    if (pattern.value.IsNull()) return;
+    if (pattern.kind != kConstant && name == "~~")
+      return AddUnknownPatternRange(key, call.arguments[1], conditions);
+    if (pattern.kind != kConstant || pattern.value.IsNull()) return;
     const std::string_view text = pattern.value.AsString();
-    std::string bound(text.substr(0, text.find_first_of("%_\\")));
+    std::string bound(name == "~~"  ? text.substr(0, text.find_first_of("%_\\"))
+                      : name == "~" ? FindRegexPrefix(text)
+                                    : text);
     const auto add_bound = [&](Comparison comparison) {
       conditions.push_back({.comparison = comparison,
                             .keys = {key},

@@ -182,12 +182,14 @@ struct PlanSources {
   RowCounts row_counts;
   const PlannerOptions& options;
   Specialization* specialization = nullptr;
+  bool has_variants = false;
 };
 
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const PlanSources& sources,
                                  bool locks_on_demand = false) {
   StatementAnalysis analysis(statement);
   if (AreRowCountsUsable(sources.row_counts)) analysis.GetTableRowCounts() = sources.row_counts;
+  if (sources.has_variants) analysis.AssumeSelectiveConditions();
   std::optional<Statistics> statistics;
   if (sources.specialization != nullptr) {
     analysis.SetStatistics(&statistics.emplace(*sources.specialization, analysis, sources.options));
@@ -234,17 +236,15 @@ Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement,
 
 }  // namespace
 
-Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog,
-                                                            const RowCounts& stored_counts,
-                                                            const PlannerOptions& options,
-                                                            Specialization* specialization) {
+Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(
+    BoundStatement statement, const Catalog& catalog, const RowCounts& stored_counts,
+    const PlannerOptions& options, Specialization* specialization, bool has_variants) {
   const PlanSources sources{
       catalog,
       specialization != nullptr
           ? CountSampledRows(*specialization)
           : ConvertStoredCounts(statement, stored_counts, options.group_count),
-      options, specialization};
+      options, specialization, has_variants};
   const bool may_run_in_parallel = CombinesRows(statement);
   if (specialization != nullptr) ResolveOptionalFilters(statement, *specialization);
   RETURN_IF_ERROR(NormalizeStatement(statement));

@@ -18,10 +18,12 @@ struct Specialization;
 // holds for all parameter values and bucket maps, until `catalog` changes. It does not refer to
 // `catalog` afterwards. `stored_counts` is empty or comes from SelectRowCounts(), and has sums over
 // all groups. With a `specialization`, its samples replace those counts, and the plan holds only
-// for the values for which its tests have the same results.
+// for the values for which its tests have the same results. With `has_variants`, the caller
+// replaces a generic plan for a large table, so that plan may assume that conditions are selective.
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(
     BoundStatement statement, const Catalog& catalog, const RowCounts& stored_counts = {},
-    const PlannerOptions& options = {}, Specialization* specialization = nullptr);
+    const PlannerOptions& options = {}, Specialization* specialization = nullptr,
+    bool has_variants = false);
 
 // Returns each table that `statement` scans, without a sample.
 std::vector<ScannedTable> ListScannedTables(BoundStatement& statement, const Catalog& catalog,

@@ -252,16 +252,17 @@ Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
     for (const ExpressionPtr& conjunct : conjuncts) {
       (builder.IsLoopInvariant(conjunct) ? invariant : varying).push_back(conjunct);
     }
-    const auto get_cost = [&](const Conjuncts& used) {
+    const auto get_cost = [&](const Conjuncts& used, const OrderPreference& preference) {
       const AccessPath path =
-          ChooseAccessPath(scan->source, used, request.preference, builder.GetAnalysis());
+          ChooseAccessPath(scan->source, used, preference, builder.GetAnalysis());
       const bool uses_keys =
           path.scan.HasKeyCondition() ||
           !SplitIndexedDisjunction(scan->source, used, path, builder.GetAnalysis()).empty();
       return uses_keys ? path.estimate.cost : HUGE_VAL;
     };
-    // Without an index on the outer columns, a hash table takes the place of one.
-    if (scan == nullptr || get_cost(conjuncts) >= get_cost(invariant)) {
+    // Without an index on the outer columns, a hash table takes the place of one. No LIMIT ends
+    // its input.
+    if (scan == nullptr || get_cost(conjuncts, request.preference) >= get_cost(invariant, {})) {
       Subplan plan = builder.BuildCached(MakeFilter(std::move(invariant), child),
                                          {.columns = request.columns}, varying);
       plan.row_count = ApplySelectivity(plan.row_count, varying);

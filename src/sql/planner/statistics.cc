@@ -228,6 +228,13 @@ Selectivity Statistics::EstimateOtherConjunct(const ExpressionPtr& conjunct,
     }
     return {1 - rejected.fraction, rejected.has_unknown_value};
   }
+  if (conjunct->kind == kIsDistinct ||
+      (conjunct->kind == kNot && arguments[0]->kind == kIsDistinct)) {
+    const auto& operands = conjunct->kind == kNot ? arguments[0]->arguments : arguments;
+    const Selectivity equal =
+        estimate(MakeComparison(Comparison::kEqual, operands[0], operands[1]));
+    return conjunct->kind == kNot ? equal : Complement(equal);
+  }
   if (conjunct->kind == kNot) return Complement(estimate(arguments[0]));
   const bool compares = conjunct->function.definition == nullptr &&
                         (conjunct->kind == kComparison || conjunct->kind == kAll);

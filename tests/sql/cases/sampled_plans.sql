@@ -17,6 +17,17 @@ EXECUTE count_codes(${pattern});
 PREPARE list_orders(text) AS SELECT id FROM orders ORDER BY CASE WHEN $1 = 'up' THEN paid_at END, CASE WHEN $1 = 'down' THEN paid_at END DESC, id LIMIT 5;
 -- let direction: 'up' ; 'down' ; NULL ; 'up'
 EXECUTE list_orders(${direction});
+ALTER TABLE orders ADD is_held boolean;
+UPDATE orders SET is_held = id % 3 = 0 WHERE id % 500 = 0;
+CREATE INDEX ON orders (is_held);
+ANALYZE orders;
+-- let flag: is_held ; NOT is_held ; is_held IS TRUE ; is_held IS FALSE ; is_held IS NOT TRUE ; is_held IS NOT NULL
+SELECT count(*), sum(id) FROM orders WHERE ${flag};
+-- A left join can be omitted only if it repeats no row.
+-- let match: b.id = a.paid_at ; b.id IN (a.id, 1) ; b.id = a.id OR b.id = 1 ; b.deleted_at = a.id % 2
+SELECT count(*), sum(a.id) FROM orders a LEFT JOIN orders b ON ${match} WHERE a.id < 20;
+SELECT id FROM orders a WHERE EXISTS (SELECT FROM orders b WHERE b.paid_at = a.id AND b.region = 1) ORDER BY id LIMIT 3;
+SELECT n, (SELECT max(paid_at) FROM orders WHERE region = n) FROM generate_series(0, 9) n;
 CREATE TABLE labels (id int PRIMARY KEY, label text);
 CREATE INDEX ON labels (label);
 INSERT INTO labels SELECT g, 'a' || chr(g) || 'b' FROM unnest('{127,128,2047,55295,57344,65535,1114111}'::int[]) g UNION ALL SELECT 0, chr(1114111) || 'b';

@@ -187,8 +187,10 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   if (specialization == nullptr && !copy && GetActiveClusterVersion() >= 6)
     planned->scanned_tables =
         sql::ListScannedTables(bound.statement, *inputs.catalog, inputs.access);
-  ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
-                                                     planned->row_counts, options, specialization));
+  ASSIGN_OR_RETURN(
+      planned->plan,
+      sql::PlanStatement(std::move(bound.statement), *inputs.catalog, planned->row_counts, options,
+                         specialization, /*has_variants=*/GetActiveClusterVersion() >= 6));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->output_argument_indexes = std::move(bound.output_argument_indexes);
   planned->routine_use = sql::GetRoutineUse(*planned->plan);

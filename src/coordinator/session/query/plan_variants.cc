@@ -19,7 +19,8 @@ using Tables = std::vector<sql::ScannedTable>;
 bool CanReplace(const PlannedStatement& variant, const PlannedStatement& generic) {
   const auto list_promises = [](const PlannedStatement& plan) {
     return std::array{plan.locks_all_reads, plan.request_pattern.allows_early_successor,
-                      plan.request_pattern.can_start_early, plan.request_pattern.is_single_round};
+                      plan.request_pattern.can_start_early, plan.request_pattern.is_single_round,
+                      plan.request_pattern.is_pure_read};
   };
   const auto list_properties = [](const PlannedStatement& plan) {
     return std::tuple(plan.acquires_locks, plan.has_ordered_locks, plan.has_non_waiting_lock,
