@@ -20,3 +20,31 @@ The planner guessed every selectivity, and made one plan for all values. It read
   The earlier rule, which starts with the indexed table, stays wherever a value is unknown.
 - The first rule for `EXISTS` hoisted nothing, because the inner `NOT EXISTS` had already become an anti join within its subquery.
 - A join with 8 left rows first ran a parallel stage, only to find that look-ups were cheaper. An estimate now skips that stage.
+- The blocks at the ends of a table's keys had the weight of a whole interval, so a rare state of the newest rows was estimated at 6,287 rows instead of 200. They now count only for themselves.
+- Sampling on a low-priority thread exceeded the 0.5 s wait on a busy machine.
+- With estimates, `IN (subquery)` became look-ups from a large `DISTINCT` (6 s instead of 1 ms), and `max()` in a loop lost its index (360 ms instead of 0.8 ms). Only new application queries showed both.
+
+## Results
+
+400,000 rows, 4 groups, on a shared machine under heavy load; the minimum of at least 3 runs, in ms.
+
+| Query | Before | After | PostgreSQL 15 |
+|---|---|---|---|
+| An index with one value beside a selective one | 62 | 0.4 to 1.1 | 0.2 to 0.5 |
+| Partial index with a parameter | 25 | 0.8 | 0.24 |
+| Optional filter | 16 | 0.4 to 1.1 | 0.3 |
+| Newest rows of a large merchant | 29 | 0.2 | 0.2 |
+| Wide range | 45 | 20 | 23 |
+| Page of a grouped join | 102 | 0.84 | 0.33 |
+| Page by row number | 74 | 0.25 | 0.18 |
+| Page of `UNION ALL` | 84 | 0.57 | 0.21 |
+| Set-returning SQL function | 840 | 0.19 | 0.19 |
+| Scalar SQL function | 447 | 0.3 | 0.22 |
+| Nested `NOT EXISTS` | 1,385 | 6.8 to 12 | 2.0 |
+
+Sorted batches behind an index, with 1,000,000 rows and a cache of 32 MB: 3,000 uncached rows take 84 to 138 ms instead of 305 to 358 ms. Cached rows take as long as before.
+
+## What remains
+
+Of 40 further application queries, 4 take over 3 times PostgreSQL's time plus 1 ms: `EXISTS` over a join across shards (76 ms against 1.1), a filter on `dense_rank()` (472 against 0.3),
+`OFFSET 2000` (8.7 against 0.8) and a grouped page (3.6 against 0.36). In the nested `NOT EXISTS`, the anti join runs after the inner join, although it reads only one side.

@@ -111,6 +111,7 @@ def test_a_change_succeeds_beside_writers(cluster, connection, change, row, sqls
     )
     with run_writers(cluster):
         connection.execute(change)
+    connection.execute("SET enable_seqscan = off")
     assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
     assert get_sqlstate(cluster.connect(1), f"INSERT INTO t VALUES {row}") == sqlstate
 
@@ -166,6 +167,7 @@ def test_a_migration_succeeds_beside_writers(cluster, connection, first_statemen
                           "CREATE UNIQUE INDEX ON t (code)", CONSTRAINTS[-1][0], last_statement,
                           "COMMIT"]:
             connection.execute(statement)
+    connection.execute("SET enable_seqscan = off")
     assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
 
 
@@ -217,6 +219,7 @@ def test_a_build_across_a_failover_is_complete_or_absent(start_cluster, kind, du
         assert sqlstate in (None, "40001")
         is_built = sqlstate is None
         assert has_relation(observer, "by_code") == is_built
+        observer.execute("SET enable_seqscan = off")
         plan = observer.execute(f"EXPLAIN {INDEX_CHECK_QUERY}").fetchall()
         assert ("by_code" in str(plan)) == is_built
         assert observer.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)

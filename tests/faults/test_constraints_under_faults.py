@@ -211,6 +211,7 @@ def check_rows_match_writes(parents, children, writes):
 
 def check_index(connection, table, column, column_index, rows, keys):
     query = f"SELECT * FROM {table} WHERE {column} = ANY('{{{','.join(map(str, keys))}}}')"
+    connection.execute("SET enable_seqscan = off")
     assert f"_{column}_" in str(connection.execute(f"EXPLAIN {query}").fetchall()), "no index used"
     assert {row[column_index] for row in rows} <= keys
     assert sorted(connection.execute(query).fetchall()) == sorted(rows)

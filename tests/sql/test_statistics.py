@@ -57,6 +57,13 @@ def test_estimates_and_indexes_follow_the_values(orders):
         assert row_count / 4 <= estimate_rows(orders, query) <= row_count * 4, condition
 
 
+def test_enable_seqscan_off_forces_an_unselective_index(orders):
+    query = "SELECT state FROM orders WHERE region = 1"
+    for value, indexes in [("false", ["by_region"]), ("on", [])]:
+        orders.execute(f"SET enable_seqscan = {value}")
+        assert list_indexes(orders, query) == indexes
+
+
 def test_each_execution_gets_the_plan_for_its_parameters(orders):
     query = ("SELECT count(*) FROM orders "
              "WHERE state = %(state)s AND (%(id)s::int IS NULL OR customer_id = %(id)s)")

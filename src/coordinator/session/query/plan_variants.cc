@@ -89,6 +89,12 @@ Task<std::optional<Result<PlanVariant>>> PlanVariantForValues(SessionState& sess
 Task<Result<std::shared_ptr<const sql::ExecutablePlan>>> ChoosePlanVariant(
     SessionState& session, const PreparedStatement& prepared, sql::RowView parameters) {
   const std::shared_ptr<const PlannedStatement> generic = prepared.plan;
+  // The generic plan uses every applicable index.
+  const auto& variables = session.variables.GetValues().texts;
+  if (const auto entry = variables.find("enable_seqscan");
+      entry != variables.end() && entry->second == "off")
+    co_return generic->plan;
+
   SampleCache& cache = session.host.GetSampleCache();
   if (!CheckSamples(cache, *generic)) {
     if (session.is_starting_early) co_return generic->plan;
