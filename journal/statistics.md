@@ -40,11 +40,11 @@ The planner guessed every selectivity, and made one plan for all values. It read
 | Page of `UNION ALL` | 84 | 0.57 | 0.21 |
 | Set-returning SQL function | 840 | 0.19 | 0.19 |
 | Scalar SQL function | 447 | 0.3 | 0.22 |
-| Nested `NOT EXISTS` | 1,385 | 6.8 to 12 | 2.0 |
+| Nested `NOT EXISTS` | 1,385 | 1.5 | 1.9 |
 
 Sorted batches behind an index, with 1,000,000 rows and a cache of 32 MB: 3,000 uncached rows take 84 to 138 ms instead of 305 to 358 ms. Cached rows take as long as before.
 
 ## What remains
 
 Of 40 further application queries, 4 take over 3 times PostgreSQL's time plus 1 ms: `EXISTS` over a join across shards (76 ms against 1.1), a filter on `dense_rank()` (472 against 0.3),
-`OFFSET 2000` (8.7 against 0.8) and a grouped page (3.6 against 0.36). In the nested `NOT EXISTS`, the anti join runs after the inner join, although it reads only one side.
+`OFFSET 2000` (8.7 against 0.8) and a grouped page (3.6 against 0.36).

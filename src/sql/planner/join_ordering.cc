@@ -268,6 +268,7 @@ class JoinOrderer {
     Estimate estimate;
     std::vector<size_t> condition_indexes;  // Of the conditions that reference it.
     size_t semi_join_key_count = 0;         // Positive if AddAsRelation() has added it.
+    bool has_subquery_join = false;         // A semi or anti join reads only this relation.
   };
   struct Condition {
     ExpressionPtr conjunct;
@@ -488,8 +489,14 @@ class JoinOrderer {
       if (const auto column = FindDistributionColumn(relation.node))
         distribution_columns_.insert(*column);
       for (size_t index = 0; index < conditions_.size(); ++index) {
-        if (Intersects(conditions_[index].columns, relation.columns))
+        const Condition& condition = conditions_[index];
+        if (!Intersects(condition.columns, relation.columns)) continue;
+        if (condition.join && IsSubset(condition.columns, relation.columns) &&
+            HasSampledMatches(relation.node, analysis_)) {
+          relation.has_subquery_join = true;
+        } else {
           relation.condition_indexes.push_back(index);
+        }
       }
     }
     std::vector<size_t> starts;
@@ -509,6 +516,9 @@ class JoinOrderer {
       const Estimate total = CompleteOrder(order, first.estimate);
       // Among equal orders, the one with the cheapest start wins.
       double cost = total.cost + first.estimate.cost / 100;
+      // The subquery joins of the first relation run before the joins that multiply its rows.
+      if (first.has_subquery_join)
+        cost -= std::max(total.row_count - first.estimate.row_count, 0.0) / 10;
       // Starting with the sorted relation, look-ups are needed only for its first rows.
       if (!order_columns_.empty() && IsSubset(order_columns_, first.columns)) cost /= 4;
       const double read_share = kPageRowCount / std::max(total.row_count, 1.0);
