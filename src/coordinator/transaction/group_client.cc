@@ -32,8 +32,9 @@ void GroupCall::Start() {
   if (admission_ == nullptr || admission_->state_ == kAdmitted) return client_->SubmitCall(*this);
   if (admission_->state_ == kWaiting) return admission_->later_calls_.push_back(*this);
   const TimePoint now = client_->GetLoop().GetTime();
-  if (!client_->is_open_ ||
-      (client_->admission_queue_.empty() && !client_->send_window_.IsFull(now))) {
+  if (!client_->is_open_ || (client_->admission_queue_.empty() &&
+                             (client_->is_draining_ || client_->queued_calls_.empty()) &&
+                             !client_->send_window_.IsFull(now))) {
     admission_->state_ = kAdmitted;
     return client_->SubmitCall(*this);
   }
@@ -145,7 +146,8 @@ void GroupClient::DefineFragment(const FragmentCode& code) {
 }
 
 void GroupClient::SubmitCall(GroupCall& call) {
-  if (is_open_ && !(is_draining_ && call.AwaitsHandover())) return Dispatch(call);
+  const bool holds_calls = is_draining_ || !queued_calls_.empty();
+  if (is_open_ && !(holds_calls && call.AwaitsHandover())) return Dispatch(call);
   call.queue_time_ = environment_.loop.GetTime();
   queued_calls_.push_back(call);
   if (IsFailingFast(call, call.queue_time_)) failure_call_.Schedule();
@@ -157,6 +159,8 @@ data_protocol::RequestId GroupClient::AllocateRequestId() {
 }
 
 void GroupClient::AdmitTransactions() {
+  // One pass over the queued calls serves all the replies of this turn.
+  if (is_open_ && !is_draining_ && !queued_calls_.empty()) return timer_->Start(Duration::zero());
   while (!admission_queue_.empty()) {
     const TimePoint now = environment_.loop.GetTime();
     if (is_open_ && send_window_.IsFull(now)) return RequestAcknowledgement();
@@ -270,11 +274,21 @@ void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
 
 void GroupClient::DispatchQueuedCalls() {
   is_draining_ = false;
-  while (!queued_calls_.empty()) {
-    GroupCall& call = queued_calls_.front();
-    queued_calls_.pop_front();
-    Dispatch(call);
+  const TimePoint now = environment_.loop.GetTime();
+  GroupCallList calls;
+  calls.swap(queued_calls_);
+  while (!calls.empty()) {
+    GroupCall& call = calls.front();
+    calls.pop_front();
+    // Once a transaction has a request on the link, its other calls follow at once.
+    if (call.AwaitsHandover() && (!queued_calls_.empty() || send_window_.IsFull(now))) {
+      queued_calls_.push_back(call);
+    } else {
+      Dispatch(call);
+    }
   }
+  if (!queued_calls_.empty()) return RequestAcknowledgement();
+  AdmitTransactions();
 }
 
 void GroupClient::HandleMessage(std::string_view message) {

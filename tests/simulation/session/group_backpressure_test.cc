@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "simulation/session/contention_fixture.h"
 
 namespace snapshard::simulation {
@@ -81,6 +83,38 @@ TEST_F(GroupBackpressureTest, WaitersSurviveAFailover) {
   StartWaiters(kFirstRead);
   primary_.Kill();
   ExpectWaitersToSucceed();
+}
+
+TEST_F(GroupBackpressureTest, ANewPrimaryGetsTheWritesThatWaitedForItThroughTheWindow) {
+  NodeId group = primary_.GetId();
+  StopFirstGroup();
+  simulation_.RunFor(kStepTime);
+  for (int index = 0; index < kWaiterCount; ++index) {
+    // The second statement must not overtake the first.
+    waiters_[index]->SendQuery(
+        fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id = 1; {}", kFirstRead));
+  }
+  simulation_.RunFor(2 * kStepTime);
+  int request_count = 0;
+  simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    if (message.service != Service::kData || message.sender.role != NodeRole::kCoordinator ||
+        message.receiver.group != group.group)
+      return;
+    // The new primary stops as soon as the first requests follow the Open.
+    if (++request_count == 10)
+      simulation_.Schedule({}, [&, id = message.receiver] { cluster_.GetNode(id).Pause(); });
+  });
+  for (SimulatedNode& node : simulation_.GetNodes()) CHECK_OK(node.Start());
+  ASSERT_TRUE(simulation_.RunUntil([&] { return request_count >= 10; }, 5s));
+  simulation_.RunFor(200ms);
+  EXPECT_LT(request_count, kWaiterCount / 2);
+  simulation_.GetNetwork().SetObserver({});
+  for (group.index = 0; group.index < kMemberCount; ++group.index) cluster_.GetNode(group).Resume();
+  std::set<std::string> replies;
+  for (const auto& waiter : waiters_) replies.insert(waiter->AwaitReplies());
+  EXPECT_EQ(replies.size(), kWaiterCount);
+  EXPECT_THAT(replies, Not(testing::Contains(HasSubstr("error"))));
+  EXPECT_EQ(client_->RunQuery(kFirstRead), fmt::format("{};SELECT 1;Z;", 100 + kWaiterCount));
 }
 
 TEST_F(GroupBackpressureTest, AWaiterCanTimeOut) {
