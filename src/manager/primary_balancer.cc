@@ -33,6 +33,8 @@ constexpr double kMinShareNoise = 0.1;
 // Steal raises a primary's mean round trip and flush time by less than these for each percent.
 constexpr double kMaxRoundTripMsPerStolenPercent = 1.5;
 constexpr double kMaxFlushMsPerStolenPercent = 0.5;
+// Waits for a CPU do not explain a longer mean round trip.
+constexpr double kMaxContendedRoundTripMs = 100;
 
 // A host is contended if a member's loop waits for a CPU for more of its time than this.
 constexpr int kContendedPercent = 20;
@@ -58,6 +60,14 @@ double ComputeMedian(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
   return *middle;
+}
+
+bool SharesHost(const PlacementReport& report, uint16_t member_index) {
+  const auto get_cpu_set_id = [](const PlacementReport::Member& member) {
+    return member.host_load.cpu_set_id;
+  };
+  return std::ranges::count(report.members, get_cpu_set_id(report.members[member_index]),
+                            get_cpu_set_id) > 1;
 }
 
 bool IsWithin(TimePoint now, TimePoint start_time, Duration duration) {
@@ -262,12 +272,7 @@ bool PrimaryBalancer::CanReturn(TimePoint now, const Group& group, uint16_t targ
 
 // The comparison of the hosts' shares covers steal, over a longer time than a primary's own rules.
 bool PrimaryBalancer::IsExplainedBySteal(const Group& group, HandoverCause cause) {
-  const auto get_cpu_set_id = [](const PlacementReport::Member& member) {
-    return member.host_load.cpu_set_id;
-  };
-  const auto& members = group.report.members;
-  if (std::ranges::count(members, get_cpu_set_id(members[group.primary_index]), get_cpu_set_id) > 1)
-    return false;
+  if (SharesHost(group.report, group.primary_index)) return false;
   return cause == HandoverCause::kSlowDisk
              ? group.flush_time_ms < kMaxFlushMsPerStolenPercent * group.stolen_percent
              : group.round_trip_ms < kMaxRoundTripMsPerStolenPercent * group.stolen_percent;
@@ -280,9 +285,20 @@ void PrimaryBalancer::HandleProposal(TimePoint now, Group& group, HandoverReques
       return;
   } else {
     if (IsExplainedBySteal(group, proposal.cause)) return;
-    proposal.target = FindBestStandby(group, [&](const Host& host, const PlacementReport::Member&) {
-      return !IsWithin(now, host.last_degradation_time, kQuarantineDuration);
-    });
+    // A contended host's round trips can be slow by the role alone, wherever that goes.
+    const Host* source = FindHost(group, group.primary_index);
+    const bool may_follow_role = proposal.cause != HandoverCause::kSlowDisk && source != nullptr &&
+                                 source->lost_percent > kContendedPercent &&
+                                 group.round_trip_ms < kMaxContendedRoundTripMs &&
+                                 !SharesHost(group.report, group.primary_index);
+    proposal.target =
+        FindBestStandby(group, [&](const Host& host, const PlacementReport::Member& member) {
+          return !(may_follow_role && member.was_recent_primary) &&
+                 !IsWithin(now, host.last_degradation_time, kQuarantineDuration);
+        });
+    if (may_follow_role && !proposal.target &&
+        std::ranges::any_of(group.report.members, &PlacementReport::Member::was_recent_primary))
+      return;
   }
   Host* source = FindHost(group, group.primary_index);
   const Host* target = proposal.target ? FindHost(group, *proposal.target) : nullptr;

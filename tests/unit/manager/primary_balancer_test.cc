@@ -285,6 +285,26 @@ TEST(PrimaryBalancerTest, ADegradedPrimaryLeavesWithoutAKnownTarget) {
   EXPECT_THAT(cluster.Run(1s), SizeIs(1));
 }
 
+TEST(PrimaryBalancerTest, RoundTripsThatContentionExplainsUndoNoMove) {
+  const struct {
+    uint8_t cpu_wait_percent;
+    uint32_t round_trip_us;
+    size_t expected_move_count;
+  } kTestCases[] = {{50, 30'000, 2}, {50, 150'000, 6}, {5, 30'000, 6}};
+  for (const auto& [cpu_wait_percent, round_trip_us, expected_move_count] : kTestCases) {
+    ModelCluster cluster(3, 1);
+    for (ModelCluster::Host& host : cluster.hosts) host.cpu_wait_percent = cpu_wait_percent;
+    cluster.groups[0].report.round_trip_us = round_trip_us;
+    cluster.Run(20s);
+    size_t move_count = 0;
+    for (int count = 0; count < 6; ++count) {
+      cluster.groups[0].degradation = HandoverCause::kSlowNetwork;
+      move_count += cluster.Run(20s).size();
+    }
+    EXPECT_EQ(move_count, expected_move_count);
+  }
+}
+
 TEST(PrimaryBalancerTest, AnyConstantLoadSettles) {
   for (uint32_t seed = 1; seed <= 100; ++seed) {
     SCOPED_TRACE(seed);
