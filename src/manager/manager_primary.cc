@@ -540,7 +540,8 @@ void ManagerPrimary::SendReply(Connection& connection, session_protocol::CheckHi
 
 void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbeat) {
   const NodeId peer = connection.link->GetPeer();
-  auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
+  if (!retention_) retention_ = store_.GetState().ComputeRetention();
+  auto reply = BuildHeartbeatReply(peer.group, heartbeat, *retention_, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
   reply->is_switch_imminent =
@@ -615,6 +616,7 @@ void ManagerPrimary::Tick() {
   slot_server_.DropAbandonedSlots();
   primary_balancer_.HandleTime(now);
   xmin_ = state.ComputeXmin();
+  retention_.reset();
   if (const auto command = outcome_retention_.BuildCommand(state, store_.GetFirstRetainedId())) {
     AddCommand(*command, {});
   }

@@ -144,6 +144,8 @@ class ManagerPrimary {
       environment_, store_, [this](Command command) { AddCommand(std::move(command), {}); },
       [this](Function<void()> callback) { CallAfterCommit(std::move(callback)); }};
   TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
+  // As of the first heartbeat reply since that tick. It retains all that a later one would.
+  std::optional<Retention> retention_;
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::string next_step_bytes_;

@@ -49,12 +49,13 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
 }
 
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
-    GroupId group, const group_protocol::Heartbeat& heartbeat, ManagerStore& store) {
+    GroupId group, const group_protocol::Heartbeat& heartbeat, const Retention& retention,
+    ManagerStore& store) {
   const ManagerState& state = store.GetState();
   group_protocol::HeartbeatReply reply{
       .registered_term = state.GetRegisteredTerm(group),
       .version = state.GetVersion(),
-      .retention = state.ComputeRetention(),
+      .retention = retention,
       .dropped_through_version = heartbeat.dropped_through_version,
       .committed_write_term = state.GetWriteIndexes(group).committed_term,
       .committed_write_index = state.GetWriteIndexes(group).committed_index,

@@ -20,6 +20,7 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
 
 // Leaves xmin and is_unreachable unset.
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
-    GroupId group, const group_protocol::Heartbeat& heartbeat, ManagerStore& store);
+    GroupId group, const group_protocol::Heartbeat& heartbeat, const Retention& retention,
+    ManagerStore& store);
 
 }  // namespace snapshard::manager
