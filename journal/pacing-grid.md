@@ -135,7 +135,18 @@ One run each on machine A, with the committed compiler profile. The figures of 0
 | Transfer p50; p99, ms | 7.9 to 8.8; 14.8 to 18.4 | 12.2 to 13.4; 17.4 to 18.4 | 15.0; 20.0 |
 | With 2 ms round trips: us; p50, ms | 1,332 to 1,418; 26.9 | 915 to 937; 31.0 | 1,355; 27.1 |
 
-**The price** is the last row: with slow transactions, or beside one batch job, the whole cluster uses as much CPU time as 0.5.0. That includes interactive clients on the reference layout.
+A batch job is one client in a closed loop, beside 400 connections that send 3,000 transactions/s. This ran on 8 reserved cores of B, with 3 groups, 2 loops and the data in memory, twice in a row for each build:
+
+| | 0.5.0 | Earlier rules | With the veto |
+|---|---|---|---|
+| The job's transactions/s | 310, 282 | 144, 148 | 380, 310 |
+| Its transfer p50, ms | 4.7, 5.5 | 11.9, 12.3 | 4.3, 5.1 |
+| Without the job: us per commit | 865, 938 | 563, 581 | 693, 597 |
+| Without the job: transfer p50; p99, ms | 5.1, 4.7; 13, 11 | 13.2, 13.2; 28, 30 | 13.2, 15.7; 20, 25 |
+
+So where transactions are fast, the grid still adds 8 to 11 ms to a transfer, and the longer period showed no gain in this small layout.
+
+**The veto's price** is the row with 2 ms round trips: with slow transactions, or beside one batch job, the whole cluster uses as much CPU time as 0.5.0. That includes interactive clients on the reference layout.
 On 12 cores of an overloaded machine, with medians of 29 to 79 ms, the new rules took 471, 507 and 500 us against 393, 446 and 436 us of 0.5.0, at a p50 of 42, 29 and 38 against 79, 40 and 48 ms.
 
 `BatchPacer`, `WritePacer` and `SerialClientDetector` are still separate from `PacingPolicy`. [Removing `BatchPacer`](roofline.md#options) raised the p99 by a fifth. The removal of the other two was not measured.
