@@ -81,6 +81,37 @@ Task<Outcome> RecordingClient::RunTransaction(Statements statements) {
   }
 }
 
+Task<> RecordingClient::RunCall(StatementCall call) {
+  co_await PrepareSession(ShouldInterrupt());
+  TransactionRecord& record = history_.AddTransaction();
+  record.is_read_committed = true;
+  const Statement query = call.MakeQuery();
+  if (IsLogEnabled()) LogInfo("T{} sends {}", record.number, query.FormatText());
+  if (ShouldInterrupt()) ScheduleInterruption();
+  record.last_request_event = history_.AddEvent();
+  record.commit_request_event = history_.AddEvent();
+  Response response = co_await connection_->SendRequest(
+      {&query, 1}, random_.IsOneIn(2) ? QueryMode::kSimple : QueryMode::kUnnamed);
+  Statements statements = call.statements;
+  statements.push_back({.text = "COMMIT", .type = kCommit});
+  if (response.error.IsOk() && !response.is_connection_lost) {
+    response.results = call.SplitResult(response.results.front());
+    response.results.resize(statements.size() + 1);
+  } else if (response.error.IsOk() ||
+             response.error.HasCode(sql_state::kTransactionResolutionUnknown)) {
+    response.results = {StatementResult()};
+  } else if (response.error.GetError().code.GetText().starts_with("23")) {
+    // The error does not tell which statement has violated a constraint.
+    statements = {{.text = "ROLLBACK", .type = kRollBack}};
+    response = {.results = {StatementResult(), StatementResult()}};
+  } else {
+    statements = {query, statements.back()};
+    response.results = {StatementResult()};
+  }
+  RecordResponse(statements, response, record);
+  record.end_event = history_.AddEvent();
+}
+
 RecordingClient::Form RecordingClient::GenerateForm(Statements& statements) {
   constexpr std::array kModes = {QueryMode::kSimple, QueryMode::kUnnamed, QueryMode::kPrepared,
                                  QueryMode::kPrepared};

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "simulation/sql/statement_calls.h"
 #include "simulation/sql/wire_connection.h"
 
 namespace snapshard::simulation {
@@ -31,6 +32,8 @@ class RecordingClient {
   // `statements` excludes BEGIN and COMMIT, and its savepoints are released and not nested. After
   // 40001, it usually repeats the transaction on the same connection.
   Task<Outcome> RunTransaction(Statements statements);
+  // Sends `call` once, as an implicit transaction. Requires: ClientOptions::is_read_committed.
+  Task<> RunCall(StatementCall call);
 
  private:
   struct Form {

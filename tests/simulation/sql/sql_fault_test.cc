@@ -6,13 +6,19 @@
 
 #include <cstdio>
 
+#include "common/cluster_version.h"
 #include "common/codec.h"
+#include "common/metrics.h"
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/sql/sql_workload.h"
 
 namespace snapshard::simulation {
 namespace {
+
+constexpr std::array kCallCounterNames = {
+    "coordinator_delegated_calls_total", "coordinator_outdated_calls_total",
+    "coordinator_declined_calls_total", "data_increments_total"};
 
 struct RunSummary {
   Status violation;
@@ -39,12 +45,17 @@ void DelayCommits(SqlCluster& cluster) {
 }
 
 RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels,
-                       bool has_resizes) {
+                       bool has_resizes, bool has_calls) {
   RunSummary summary;
-  SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed)
-                                 : GenerateClusterOptions(seed));
+  for (const char* name : kCallCounterNames) summary.counts[name] -= GetCounterValue(name);
+  ClusterOptions options =
+      has_resizes ? GenerateResizableClusterOptions(seed) : GenerateClusterOptions(seed);
+  // A delegated call can scan these tables only if one group has all their rows.
+  if (has_calls && !has_resizes && seed % 3 == 0) options.simulation.group_count = 1;
+  SqlCluster cluster(options);
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, mixes_isolation_levels);
+  if (has_calls) workload.AddCallsAndIncrements();
   std::optional<RandomResizes> resizes;
   if (has_resizes) resizes.emplace(cluster, faults, summary.counts);
   if (has_faults) {
@@ -64,6 +75,8 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   for (const char* name :
        {"coordinator_provisional_reads_total", "coordinator_repeated_reads_total"})
     summary.counts[name] = GetCounterValue(name);
+  for (const char* name : kCallCounterNames) summary.counts[name] += GetCounterValue(name);
+  summary.counts["runs at version 6"] = GetActiveClusterVersion() >= 6 ? 1 : 0;
   summary.counts["seconds"] = cluster.simulation.GetTime() / std::chrono::seconds(1);
   return summary;
 }
@@ -71,7 +84,7 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
 // Messages contain fragment IDs, which come from a counter of the process. In a child process, a
 // seed has the same trace whichever seeds precede it. A crash also ends only that seed.
 RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false,
-                             bool has_resizes = false) {
+                             bool has_resizes = false, bool has_calls = false) {
   std::array<int, 2> descriptors{};
   CHECK_EQ(pipe(descriptors.data()), 0);
   const auto [read_descriptor, write_descriptor] = descriptors;
@@ -80,7 +93,7 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
   CHECK_GE(child_id, 0);
   if (child_id == 0) {
     const std::string bytes =
-        Encode(RunWorkload(seed, has_faults, mixes_isolation_levels, has_resizes));
+        Encode(RunWorkload(seed, has_faults, mixes_isolation_levels, has_resizes, has_calls));
     CHECK_EQ(write(write_descriptor, bytes.data(), bytes.size()), std::ssize(bytes));
     std::exit(0);
   }
@@ -97,11 +110,12 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
 }
 
 EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults,
-                               bool mixes_isolation_levels = false, bool has_resizes = false) {
+                               bool mixes_isolation_levels = false, bool has_resizes = false,
+                               bool has_calls = false) {
   EventCounts totals;
   ForEachSeed(seed_count, [&](uint64_t seed) {
     const RunSummary summary =
-        RunInChildProcess(seed, has_faults, mixes_isolation_levels, has_resizes);
+        RunInChildProcess(seed, has_faults, mixes_isolation_levels, has_resizes, has_calls);
     EXPECT_TRUE(summary.violation.IsOk())
         << "seed " << seed << ": " << summary.violation.GetError().message;
     for (const auto& [name, count] : summary.counts) totals[name] += count;
@@ -139,6 +153,26 @@ TEST(RandomSqlTest, ResizesCauseNoOutage) {
       ExpectNoViolations(6, /*has_faults=*/false, /*mixes_isolation_levels=*/true,
                          /*has_resizes=*/true),
       testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
+}
+
+void ExpectNoViolationsWithCalls(uint64_t seed_count, bool has_faults, bool has_resizes) {
+  EventCounts totals = ExpectNoViolations(seed_count, has_faults, /*mixes_isolation_levels=*/true,
+                                          has_resizes, /*has_calls=*/true);
+  const bool has_version_6 = totals["runs at version 6"] > 0;
+  EXPECT_EQ(totals["coordinator_delegated_calls_total"] > 0, has_version_6);
+  EXPECT_EQ(totals["data_increments_total"] > 0, has_version_6);
+}
+
+TEST(RandomCallTest, KeepsThePromises) {
+  ExpectNoViolationsWithCalls(12, /*has_faults=*/true, /*has_resizes=*/false);
+}
+
+TEST(RandomCallTest, KeepsThePromisesWithoutFaults) {
+  ExpectNoViolationsWithCalls(6, /*has_faults=*/false, /*has_resizes=*/false);
+}
+
+TEST(RandomCallTest, KeepsThePromisesDuringResizes) {
+  ExpectNoViolationsWithCalls(4, /*has_faults=*/true, /*has_resizes=*/true);
 }
 
 TEST(RandomSqlTest, ReplaysIdentically) {

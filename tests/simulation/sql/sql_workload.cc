@@ -85,6 +85,23 @@ void SqlWorkload::StartClients(bool mixes_isolation_levels) {
       .Start();
 }
 
+void SqlWorkload::AddCallsAndIncrements() {
+  CHECK(AwaitTask(StartCommit(MakeCounterCreation), kClientTimeout));
+  CHECK(AwaitTask(StartCommit(StatementCall::MakeFunctionCreation), kClientTimeout));
+  generator_.EnableCounters();
+  has_counters_ = true;
+  Random& random = cluster_.simulation.GetRandom();
+  for (uint64_t count = random.GenerateBetween(3, 6); count > 0; --count) {
+    // A coordinator delegates only after several calls under one catalog.
+    tasks_
+        .emplace_back(
+            RunCalls(AddClient({.coordinator_index = random.IsOneIn(4) ? 1 : 0,
+                                .interruption_period = uint64_t{16} << random.GenerateBelow(5),
+                                .is_read_committed = true})))
+        .Start();
+  }
+}
+
 Status SqlWorkload::CheckRecovery() {
   RETURN_IF_ERROR(CheckWritesResume());
   Simulation& simulation = cluster_.simulation;
@@ -115,7 +132,8 @@ Status SqlWorkload::Finish() {
   RETURN_IF_ERROR(cluster_.WaitForCleanup([](std::string_view /*key*/) { return false; }));
   RETURN_IF_ERROR(ReadAllRows());
   RETURN_IF_ERROR(CheckHistory(history_));
-  if (!AwaitTask(StartCommit([] { return Statements{MakeSchemaRemoval()}; }))) {
+  if (!AwaitTask(StartCommit([] { return Statements{MakeSchemaRemoval()}; })) ||
+      (has_counters_ && !AwaitTask(StartCommit([] { return Statements{MakeCounterRemoval()}; })))) {
     return MakeViolation("P5: the tables cannot be dropped");
   }
   return cluster_.WaitForCleanup([](std::string_view /*key*/) { return true; });
@@ -158,6 +176,18 @@ Task<> SqlWorkload::RunBursts(RecordingClient& client,
     for (int count = 0; count < kTransactionsPerBurst && !is_stopped_; ++count) {
       co_await RunTransaction(client, (generator_.*generate)());
     }
+    co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
+  }
+}
+
+Task<> SqlWorkload::RunCalls(RecordingClient& client) {
+  constexpr Duration kBurstInterval = milliseconds(1500);
+  constexpr int kCallsPerBurst = 12;
+  while (!is_stopped_) {
+    // After a resize, it differs from the cluster's map for some keys.
+    const BucketMap map = BucketMap::CreateInitial(cluster_.GetGroupCount());
+    for (int count = 0; count < kCallsPerBurst && !is_stopped_; ++count)
+      co_await client.RunCall(generator_.GenerateCall(map));
     co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
   }
 }

@@ -16,6 +16,8 @@ class SqlWorkload {
   SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels, bool has_published_tables = false);
   ~SqlWorkload() { process_->is_alive = false; }
 
+  // Adds clients that call functions, and gives all clients increments of reservable columns.
+  void AddCallsAndIncrements();
   bool HasHotRowClients() const { return has_hot_row_clients_; }
 
   // These require that the faults have ended, and return the first violation.
@@ -36,6 +38,7 @@ class SqlWorkload {
                    Duration max_think_time);
   // All clients that run this start their bursts at the same instants.
   Task<> RunBursts(RecordingClient& client, Statements (TransactionGenerator::*generate)());
+  Task<> RunCalls(RecordingClient& client);
   // Begins so many transactions that the coordinator takes IDs ahead of use, which enables
   // provisional snapshots and those that are read without the log.
   Task<> RunEmptyTransactions(RecordingClient& client);
@@ -60,6 +63,7 @@ class SqlWorkload {
   TransactionGenerator generator_;
   bool is_stopped_ = false;
   bool has_hot_row_clients_ = false;
+  bool has_counters_ = false;
   std::list<RecordingClient> clients_;
   std::list<Task<>> tasks_;
 };

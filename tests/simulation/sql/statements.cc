@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "common/cluster_version.h"
+
 namespace snapshard::simulation {
 namespace {
 
@@ -206,6 +208,43 @@ Statements MakeViolationQueries() {
            .type = kFindViolations},
           {.text = "SELECT reference FROM dependents EXCEPT SELECT id FROM parents",
            .type = kFindViolations}};
+}
+
+Statements MakeCounterCreation() {
+  Statements statements = {
+      {"CREATE TABLE counters (id int PRIMARY KEY, total int, filler int)"},
+      {"CREATE TABLE counter_changes (id int, token int, amount int, PRIMARY KEY (id, token))"},
+      {"INSERT INTO counters SELECT generate_series(1, $1::int), 0", {kAccountCount}}};
+  if (GetActiveClusterVersion() >= 6) statements.push_back(ListCounterSchemaChanges().back());
+  return statements;
+}
+
+Statement MakeCounterRemoval() { return {"DROP TABLE IF EXISTS counters, counter_changes"}; }
+
+Statements MakeCounterIncrement(Row change, uint64_t form) {
+  constexpr std::array<std::string_view, kIncrementFormCount> kTexts = {
+      "UPDATE counters SET total = total + $2 WHERE id = $1"};
+  return {{std::string(kTexts.at(form)), {change.id, change.reference}},
+          {"INSERT INTO counter_changes VALUES ($1, $2, $3)",
+           {change.id, change.token, change.reference}}};
+}
+
+Statement MakeCounterAudit() {
+  return {.text =
+              "SELECT id FROM counters LEFT JOIN (SELECT id, sum(amount) FROM counter_changes "
+              "GROUP BY id) sums USING (id) WHERE total <> coalesce(sum, 0)",
+          .type = kFindViolations};
+}
+
+Statements ListCounterSchemaChanges() {
+  Statements statements = {{"ALTER TABLE counters ALTER filler TYPE int USING id + 1"},
+                           {"ALTER TABLE counters ADD CHECK (total > -1000000)"}};
+  if (GetActiveClusterVersion() < 6) return statements;
+  statements.push_back({"ALTER TABLE counters ALTER total RESET (reservable)"});
+  // So that the column is reservable most of the time.
+  statements.insert(statements.end(), 3,
+                    {"ALTER TABLE counters ALTER total SET (reservable = true)"});
+  return statements;
 }
 
 Statement MakeSequenceDraw(int64_t value_count) {

@@ -121,6 +121,15 @@ Statement MakeReplace(Table table, Filter filter, Row row);
 Statements MakeTruncation(Table table);
 Statements MakeViolationQueries();
 
+// Each account has a counter in a reservable column, which equals the sum of its `counter_changes`.
+Statements MakeCounterCreation();
+Statement MakeCounterRemoval();
+inline constexpr uint64_t kIncrementFormCount = 1;
+// `change` is as the update of an account.
+Statements MakeCounterIncrement(Row change, uint64_t form);
+Statement MakeCounterAudit();
+Statements ListCounterSchemaChanges();
+
 Statement MakeSequenceDraw(int64_t value_count);
 Statement MakeSequenceRestart(Token token);
 

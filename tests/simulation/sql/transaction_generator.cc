@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "sql/types/comparison.h"
+
 namespace snapshard::simulation {
 namespace {
 
@@ -60,6 +62,11 @@ Statements TransactionGenerator::GenerateTransaction() {
   if (!next_transaction_.empty()) return std::exchange(next_transaction_, {});
   Statements statements;
   if (schema_change_period_ > 0 && random_.IsOneIn(schema_change_period_)) {
+    if (has_counters_ && random_.IsOneIn(4)) {
+      const Statements changes =
+          random_.IsOneIn(3) ? StatementCall::MakeFunctionCreation() : ListCounterSchemaChanges();
+      return {random_.Choose(changes)};
+    }
     statements = GenerateSchemaChange(ChooseTable());
     // A retry would repeat the values that its transaction draws after the restart.
     if (statements.front().type == kRestartSequence) return statements;
@@ -97,6 +104,7 @@ Statements TransactionGenerator::GenerateReport() {
   }
   const Statements violation_queries = MakeViolationQueries();
   statements.push_back(random_.Choose(violation_queries));
+  if (has_counters_) statements.push_back(MakeCounterAudit());
   return statements;
 }
 
@@ -108,6 +116,7 @@ Statements TransactionGenerator::GenerateFullRead() {
   for (int64_t key = 1; key <= alias_count_; ++key)
     statements.push_back(MakeRead(kAliases, {&Row::reference, key}));
   Append(statements, MakeViolationQueries());
+  if (has_counters_) statements.push_back(MakeCounterAudit());
   return statements;
 }
 
@@ -138,6 +147,7 @@ void TransactionGenerator::RecordCommit(const Statements& statements) {
 }
 
 Statements TransactionGenerator::GenerateChange() {
+  if (has_counters_ && random_.IsOneIn(4)) return GenerateIncrement();
   return (this->*random_.Choose(generators_).first)();
 }
 
@@ -156,6 +166,7 @@ Statements TransactionGenerator::GenerateTransfer() {
 
 Statements TransactionGenerator::GenerateOrderedPayment() {
   Statements statements = {{"SELECT pg_current_xact_id()"}};
+  if (has_counters_ && random_.IsOneIn(2)) Append(statements, GenerateIncrement());
   for (const int64_t account_id : {1, 2}) {
     if (random_.IsOneIn(3)) continue;
     const Row update = GenerateUpdate(account_id, GenerateInteger(-max_amount_, max_amount_));
@@ -173,6 +184,70 @@ Statements TransactionGenerator::GenerateOrderedPayment() {
         {fmt::format("SET LOCAL {}_timeout = {}", random_.IsOneIn(2) ? "lock" : "statement",
                      GenerateInteger(1, 30))});
   return statements;
+}
+
+StatementCall TransactionGenerator::GenerateCall(const BucketMap& map) {
+  StatementCall call{.routing_key = ChooseAccount(), .reads_after_locks = random_.IsOneIn(2)};
+  const auto get_group = [&](int64_t key) {
+    return map.GetGroup(sql::GetBucket(sql::Value::FromInteger(key)));
+  };
+  const auto is_local = [&](int64_t key) { return get_group(key) == get_group(call.routing_key); };
+  if (random_.IsOneIn(2)) call.statements.push_back(GenerateLocalRead(is_local));
+  call.statements.push_back(
+      random_.IsOneIn(4)
+          ? MakeAccountRead({&Row::id, call.routing_key}, kLockAccountExclusive)
+          : MakeAccountUpdate(GenerateUpdate(call.routing_key, GenerateInteger(-1, 2)), true));
+  for (int64_t count = GenerateInteger(1, 3); count > 0; --count) {
+    if (!call.reads_after_locks || random_.IsOneIn(3)) {
+      Append(call.statements, GenerateLocalChange(is_local));
+    } else if (random_.IsOneIn(map.group_count == 1 ? 2 : 30)) {
+      const Statements more = random_.IsOneIn(2) ? GenerateRead() : GenerateChange();
+      if (std::ranges::all_of(more, StatementCall::SupportsStatement))
+        Append(call.statements, more);
+    } else {
+      call.statements.push_back(GenerateLocalRead(is_local));
+    }
+  }
+  return call;
+}
+
+int64_t TransactionGenerator::FindLocalKey(KeyFilter is_local, int64_t first_key, int64_t max_key) {
+  while (!is_local(first_key)) first_key = first_key % max_key + 1;
+  return first_key;
+}
+
+Statement TransactionGenerator::GenerateLocalRead(KeyFilter is_local) {
+  if (random_.IsOneIn(2))
+    return MakeAccountRead({&Row::id, FindLocalKey(is_local, ChooseAccount(), kAccountCount)});
+  const Token recent_token = std::max<Token>(1, next_token_ - GenerateInteger(1, 20));
+  return random_.IsOneIn(2) ? MakeRead(kEntries, {&Row::id, FindLocalKey(is_local, recent_token)})
+                            : MakeRead(kBatches, {&Row::id, FindLocalKey(is_local, kBatchStride)});
+}
+
+Statements TransactionGenerator::GenerateLocalChange(KeyFilter is_local) {
+  const int64_t account_id = FindLocalKey(is_local, ChooseAccount(), kAccountCount);
+  const int64_t batch_row_id = FindLocalKey(is_local, kBatchStride);
+  switch (random_.GenerateBelow(8)) {
+    case 0:
+      return {MakeAccountUpdate(GenerateUpdate(account_id, 1), random_.IsOneIn(2))};
+    case 1:
+      return {MakeDelete(kBatches, {&Row::id, batch_row_id})};
+    case 2:
+      return {MakeInsertIfAbsent(kBatches, {batch_row_id, 1, AllocateTokens()})};
+    case 3:
+      // A function with increments and later reads is not delegated, so only some seeds have both.
+      if (max_amount_ == kInitialBalance)
+        return MakeCounterIncrement(GenerateUpdate(account_id, 1), /*form=*/0);
+      [[fallthrough]];
+    default:
+      next_token_ = FindLocalKey(is_local, next_token_);
+      return {MakeInsert(kEntries, GenerateNewRow(account_id))};
+  }
+}
+
+Statements TransactionGenerator::GenerateIncrement() {
+  const Row change = GenerateUpdate(ChooseAccount(), GenerateInteger(-5, 5));
+  return MakeCounterIncrement(change, random_.GenerateBelow(kIncrementFormCount));
 }
 
 Statements TransactionGenerator::GenerateAccountUpdate() {

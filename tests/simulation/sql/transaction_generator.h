@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <utility>
 #include <vector>
 
 #include "simulation/environment/random.h"
-#include "simulation/sql/statements.h"
+#include "simulation/sql/statement_calls.h"
+#include "txn/bucket_map.h"
 
 namespace snapshard::simulation {
 
@@ -18,6 +21,8 @@ class TransactionGenerator {
   Statements GenerateTransfer();
   // Locks its accounts in the order of their IDs, and is never whole at READ COMMITTED.
   Statements GenerateOrderedPayment();
+  // Its rows are on one group under `map`, unless a table has a global index or a foreign key.
+  StatementCall GenerateCall(const BucketMap& map);
   Statements GenerateReport();
   // Reads every table, and through every key.
   Statements GenerateFullRead();
@@ -29,6 +34,8 @@ class TransactionGenerator {
   void RecordCommit(const Statements& statements);
   // A transaction cannot rewrite a published table after it has written its rows.
   void AssumePublishedTables() { has_published_tables_ = true; }
+  // Requires that the statements of MakeCounterCreation() have committed.
+  void EnableCounters() { has_counters_ = true; }
 
  private:
   using Generator = Statements (TransactionGenerator::*)();
@@ -43,6 +50,13 @@ class TransactionGenerator {
   Statements GenerateSequenceUse();
   Statements GenerateRead();
   Statements GenerateSchemaChange(Table table);
+  // These use only keys that `is_local` accepts. The first acquires no lock.
+  using KeyFilter = absl::FunctionRef<bool(int64_t)>;
+  Statement GenerateLocalRead(KeyFilter is_local);
+  Statements GenerateLocalChange(KeyFilter is_local);
+  // Returns the first key from `first_key` on, in cyclic order up to `max_key`, that it accepts.
+  static int64_t FindLocalKey(KeyFilter is_local, int64_t first_key, int64_t max_key = INT32_MAX);
+  Statements GenerateIncrement();
   // Takes the snapshot, and lets it become outdated.
   Statement GenerateSleep();
   void AddSavepoint(Statements& statements);
@@ -62,6 +76,7 @@ class TransactionGenerator {
 
   Random& random_;
   bool has_published_tables_ = false;
+  bool has_counters_ = false;
   const int64_t active_account_count_;
   const int64_t max_amount_;
   const int64_t alias_count_;
