@@ -63,6 +63,7 @@ class IncrementingAccess final : public ShardAccess, private IncrementAccess {
   Task<Result<std::optional<std::string_view>>> PeekRow(std::string_view key) override {
     return request_access_.ReadVisible(key, SwitchResultBuffer());
   }
+  bool HasBucket(BucketId bucket) const override { return request_.GetBuckets()[bucket]; }
   Task<Result<bool>> TryIncrement(std::string_view key,
                                   std::shared_ptr<const RowIncrement> increment) override;
 

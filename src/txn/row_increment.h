@@ -75,6 +75,8 @@ class IncrementAccess {
  public:
   // As ShardAccess::Read(), but the transaction does not depend on the result, which is a guess.
   virtual Task<Result<std::optional<std::string_view>>> PeekRow(std::string_view key) = 0;
+  // Whether the request can see rows of `bucket`.
+  virtual bool HasBucket(BucketId bucket) const = 0;
   // Returns true if the row `key` counts as updated by `increment`. Otherwise it has had no effect,
   // and the caller updates the row with ShardAccess::Lock(). It waits and fails as that does.
   virtual Task<Result<bool>> TryIncrement(std::string_view key,

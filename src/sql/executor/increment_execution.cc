@@ -2,6 +2,7 @@
 
 #include "sql/catalog/publications.h"
 #include "sql/executor/published_change.h"
+#include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxParameterSize = size_t{4} << 10;
 constexpr size_t kMaxAssignedSize = size_t{4} << 10;
 constexpr int kMaxAmountDigitCount = 30;
+constexpr size_t kMaxListedKeyCount = 64;
 
 // Returns nothing unless `amount` is a multiple of 10^-scale with few enough digits.
 std::optional<CounterAmount> ConvertAmount(const Value& amount, int scale) {
@@ -161,15 +163,15 @@ class PlannedIncrement final : public RowIncrement {
   const EvaluationContext context_;
 };
 
-// The failures of these two are left to the fragment's operators, which may not reach them.
+// The failures of these four are left to the fragment's operators, which may not reach them.
 
-std::optional<std::vector<RowIncrement::Term>> EvaluateTerms(const IncrementPlan& plan,
+std::optional<std::vector<RowIncrement::Term>> EvaluateTerms(const IncrementPlan& plan, RowView row,
                                                              const EvaluationContext& context) {
   std::vector<RowIncrement::Term> terms;
   for (const IncrementPlan::Assignment& assignment : plan.assignments) {
     if (assignment.amount == nullptr) continue;
     const Type type = plan.write.table.GetDefinition().columns[assignment.position].type;
-    const Result<Value> value = Evaluate(*assignment.amount, {}, context);
+    const Result<Value> value = Evaluate(*assignment.amount, row, context);
     const auto amount = value.IsOk() ? ConvertAmount(*value, GetCounterScale(type)) : std::nullopt;
     if (!amount) return std::nullopt;
     terms.push_back({assignment.position, assignment.is_subtraction ? -*amount : *amount});
@@ -177,7 +179,8 @@ std::optional<std::vector<RowIncrement::Term>> EvaluateTerms(const IncrementPlan
   return terms;
 }
 
-std::optional<std::string> EvaluateLookupKey(const physical::Scan& lookup,
+// `element` replaces the array of `lookup`, if it has one.
+std::optional<std::string> EvaluateLookupKey(const physical::Scan& lookup, const Value& element,
                                              const EvaluationContext& context) {
   if (lookup.row_key) {
     const Result<Value> key = Evaluate(**lookup.row_key, {}, context);
@@ -191,11 +194,55 @@ std::optional<std::string> EvaluateLookupKey(const physical::Scan& lookup,
   std::string key;
   StartKey(storage_ids[0], key);
   for (size_t index = 0; index < lookup.prefix.size(); ++index) {
-    const Result<Value> value = Evaluate(*lookup.prefix[index], {}, context);
+    const Result<Value> value =
+        index == lookup.array_index ? element : Evaluate(*lookup.prefix[index], {}, context);
     if (!value.IsOk() || value->IsNull()) return std::nullopt;
     AppendKey(*value, lookup.key_orders[index], key);
   }
   return key;
+}
+
+// Returns the keys of the list, in the order of their locks, without those of other groups.
+std::optional<std::set<std::string>> EvaluateListedKeys(const IncrementPlan& plan,
+                                                        const IncrementAccess& access,
+                                                        const EvaluationContext& context) {
+  const size_t array_index = *plan.lookup.array_index;
+  const Result<Value> array = Evaluate(*plan.lookup.prefix[array_index], {}, context);
+  if (!array.IsOk() || array->IsNull() || array->AsArray().elements.size() > kMaxListedKeyCount)
+    return std::nullopt;
+  const StoredTable& table = plan.write.table;
+  const IndexDefinition* index = table.GetClusteredIndex();
+  const bool lists_distribution_values =
+      index != nullptr && array_index < index->keys.size() &&
+      index->keys[array_index].GetColumn() == table.GetDefinition().distribution_column;
+  std::set<std::string> keys;
+  for (const Value& element : array->AsArray().elements) {
+    if (element.IsNull() || (lists_distribution_values && !access.HasBucket(GetBucket(element))))
+      continue;
+    std::optional<std::string> key = EvaluateLookupKey(plan.lookup, element, context);
+    if (!key) return std::nullopt;
+    keys.insert(*std::move(key));
+  }
+  return keys;
+}
+
+// Returns the key that the proposed row has in the searched index, if that row is valid.
+std::optional<std::string> EvaluateConflictKey(const IncrementPlan& plan,
+                                               const EvaluationContext& context) {
+  const StoredTable& table = plan.write.table;
+  Row row(table.GetDefinition().columns.size());
+  for (const auto& [position, value] : plan.conflict_search->proposed_values) {
+    if (!EvaluateInto(*value, {}, context, row[position]).IsOk()) return std::nullopt;
+  }
+  const Result<const StoredTable*> partition = table.GetPartitionOfRow(row, context);
+  if (!partition.IsOk() ||
+      !(*partition)->CheckRow(row, context, [](ColumnPosition) { return true; }).IsOk())
+    return std::nullopt;
+  const IndexDefinition& index =
+      *(*partition)->GetDefinition().FindIndex(plan.conflict_search->index_id);
+  auto entry = table.ComputeEntry(index, row, "", context);
+  if (!entry.IsOk() || !*entry || !(*entry)->is_unique) return std::nullopt;
+  return std::move((*entry)->key);
 }
 
 const IndexDefinition* FindIndexOfKey(const TableDefinition& table, std::string_view key) {
@@ -212,19 +259,21 @@ bool LacksReplicaIdentity(const TableDefinition& table) {
   return (table.published_actions & kPublishUpdate) != 0 && !HasReplicaIdentity(table);
 }
 
-}  // namespace
+bool HasAmountWithColumns(const IncrementPlan& plan) {
+  return std::ranges::any_of(plan.assignments, [](const IncrementPlan::Assignment& assignment) {
+    return assignment.amount != nullptr && assignment.amount->Has(Expression::kUsesColumns);
+  });
+}
 
-Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, IncrementAccess& access,
-                                ExecutionState& state) {
-  size_t parameter_size = 0;
-  for (const Value& parameter : state.parameters) parameter_size += parameter.GetMemorySize();
-  if (parameter_size > kMaxParameterSize) co_return false;
-  auto terms = EvaluateTerms(*plan, state.context);
-  auto key = EvaluateLookupKey(plan->lookup, state.context);
-  if (!terms || !key) co_return false;
-
-  RowLocation location{.row_key = *std::move(key)};
-  if (plan->lookup.fetches_rows) {
+// `key` is that of the row, or of its entry in the index that the plan searches.
+Task<Result<bool>> TryIncrementRow(std::shared_ptr<const IncrementPlan> plan, std::string key,
+                                   IncrementAccess& access, ExecutionState& state) {
+  const TableDefinition& root_table = plan->write.table.GetDefinition();
+  const bool is_entry = plan->conflict_search
+                            ? !root_table.FindIndex(plan->conflict_search->index_id)->is_clustered
+                            : plan->lookup.fetches_rows;
+  RowLocation location{.row_key = std::move(key)};
+  if (is_entry) {
     location.entry_key = location.row_key;
     CO_ASSIGN_OR_RETURN(auto entry, co_await access.PeekRow(location.entry_key));
     if (!entry) co_return false;
@@ -234,11 +283,19 @@ Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, Incre
   }
   CO_ASSIGN_OR_RETURN(location.table, plan->write.table.GetPartitionOfKey(location.row_key));
   const TableDefinition& table = location.table->GetDefinition();
-  if (plan->lookup.fetches_rows) location.index = FindIndexOfKey(table, location.entry_key);
-  if ((plan->lookup.fetches_rows && location.index == nullptr) || LacksReplicaIdentity(table) ||
+  if (is_entry) location.index = FindIndexOfKey(table, location.entry_key);
+  if ((is_entry && location.index == nullptr) || LacksReplicaIdentity(table) ||
       (location.table != &plan->write.table && !plan->AcceptsTable(table)))
     co_return false;
 
+  Row row;  // Any version has the columns that the amounts use.
+  if (HasAmountWithColumns(*plan)) {
+    CO_ASSIGN_OR_RETURN(const auto bytes, co_await access.PeekRow(location.row_key));
+    if (!bytes) co_return false;
+    CO_RETURN_IF_ERROR(location.table->DecodeRow(*bytes, row));
+  }
+  auto terms = EvaluateTerms(*plan, row, state.context);
+  if (!terms) co_return false;
   const bool is_counted = plan->write.is_counted;
   const StorageId storage_id = table.storage_id;
   const auto increment = std::make_shared<const PlannedIncrement>(
@@ -248,6 +305,37 @@ Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, Incre
   if (is_updated && is_counted) ++state.affected_row_count;
   if (is_updated) state.access_counter.Add(storage_id, StorageAccessCounts::kUpdatedRows, 1);
   co_return is_updated;
+}
+
+// It stops at the first row that needs the exclusive lock, so the rows are locked in key order.
+Task<Result<bool>> TryIncrementListedRows(std::shared_ptr<const IncrementPlan> plan,
+                                          IncrementAccess& access, ExecutionState& state) {
+  const auto keys = EvaluateListedKeys(*plan, access, state.context);
+  if (!keys) co_return false;
+  for (const std::string& key : *keys) {
+    CO_ASSIGN_OR_RETURN(const auto row, co_await access.PeekRow(key));
+    if (!row) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_updated, co_await TryIncrementRow(plan, key, access, state));
+    if (!is_updated) break;
+    state.incremented_keys.push_back(key);
+  }
+  co_return state.incremented_keys.size() == keys->size();
+}
+
+}  // namespace
+
+Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, IncrementAccess& access,
+                                ExecutionState& state) {
+  state.incremented_keys.clear();
+  size_t parameter_size = 0;
+  for (const Value& parameter : state.parameters) parameter_size += parameter.GetMemorySize();
+  if (parameter_size > kMaxParameterSize) co_return false;
+  if (plan->lookup.array_index)
+    co_return co_await TryIncrementListedRows(std::move(plan), access, state);
+  auto key = plan->conflict_search ? EvaluateConflictKey(*plan, state.context)
+                                   : EvaluateLookupKey(plan->lookup, {}, state.context);
+  if (!key) co_return false;
+  co_return co_await TryIncrementRow(std::move(plan), *std::move(key), access, state);
 }
 
 }  // namespace snapshard::sql

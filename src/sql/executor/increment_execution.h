@@ -7,8 +7,8 @@
 
 namespace snapshard::sql {
 
-// Attempts one run of the fragment of `plan` as an increment. If it returns false, it has had no
-// effect, and the fragment's operators must run.
+// Attempts one run of the fragment of `plan` as increments. If it returns false, the fragment's
+// operators must run, for all rows but those of ExecutionState::incremented_keys.
 Task<Result<bool>> TryIncrement(std::shared_ptr<const IncrementPlan> plan, IncrementAccess& access,
                                 ExecutionState& state);
 

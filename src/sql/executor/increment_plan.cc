@@ -3,6 +3,7 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/reservable_columns.h"
 #include "sql/functions/user_type_functions.h"
+#include "sql/types/comparison.h"
 #include "sql/types/type_modifier.h"
 
 namespace snapshard::sql {
@@ -94,8 +95,19 @@ class CounterAnalysis {
   const TableDefinition& table_;
 };
 
+// Whether the row's key determines the value of the column.
+bool IsRowKeyColumn(const StoredTable& table, ColumnPosition position) {
+  const IndexDefinition* index = table.GetClusteredIndex();
+  const std::vector<ColumnDefinition>& columns = table.GetDefinition().columns;
+  return index != nullptr && position < columns.size() &&
+         AreEqualValuesIdentical(columns[position].type) &&
+         std::ranges::any_of(
+             index->keys, [&](const auto& key) { return key.GetColumn() == position; });
+}
+
 // Sets the amount if `assignment` is `column + amount`, `amount + column` or `column - amount`.
-bool FindAmount(IncrementPlan::Assignment& assignment, Type column_type) {
+bool FindAmount(IncrementPlan::Assignment& assignment, const StoredTable& table) {
+  const Type column_type = table.GetDefinition().columns[assignment.position].type;
   const Expression* sum = assignment.value.get();
   // It rounds nothing, because an amount must be a multiple of the column's unit.
   if (sum->kind == ExpressionKind::kCast && sum->type == column_type) sum = sum->arguments[0].get();
@@ -108,40 +120,165 @@ bool FindAmount(IncrementPlan::Assignment& assignment, Type column_type) {
     if (operand.kind == ExpressionKind::kColumn && operand.index == assignment.position)
       assignment.amount = sum->arguments[1 - index];
   }
-  return assignment.amount != nullptr && !assignment.amount->Has(Expression::kUsesColumns);
+  return assignment.amount != nullptr &&
+         !UsesAnyColumn(assignment.amount,
+                        [&](ColumnPosition position) { return !IsRowKeyColumn(table, position); });
 }
 
-// Adds the look-up and the conditions of `node` to `plan`, and returns its columns. The row key has
-// the position after the table's last column. Returns nothing for any other tree.
-std::optional<std::vector<ExpressionPtr>> TraceColumns(const PhysicalNode& node,
-                                                       const TableDefinition& table,
-                                                       IncrementPlan& plan) {
-  std::vector<ExpressionPtr> columns;
-  if (const auto* scan = std::get_if<physical::Scan>(&node.operation)) {
-    if (!scan->is_point || scan->array_index || !scan->yields_key) return std::nullopt;
-    plan.lookup = *scan;
-    for (const StoredColumn& column : scan->columns.GetColumns()) {
-      if (column.position >= table.columns.size()) return std::nullopt;
-      columns.push_back(MakeColumn(column.position, table.columns[column.position].type));
+// Follows a fragment for one existing row, and adds its search, its conditions and its update to a
+// plan. In the resulting expressions, the row key has the position after the table's last column.
+class UpdateTracer {
+ public:
+  using Columns = std::vector<ExpressionPtr>;
+
+  // `plan.write` is set.
+  explicit UpdateTracer(IncrementPlan& plan)
+      : plan_(plan), table_(plan.write.table.GetDefinition()) {}
+
+  // Returns the columns of `node`, or nothing if it can do anything else with that row.
+  std::optional<Columns> TraceNode(const PhysicalNode& node) {
+    Columns input;
+    if (!node.children.empty()) {
+      std::optional<Columns> columns = TraceNode(node.children[0]);
+      if (!columns) return std::nullopt;
+      input = *std::move(columns);
     }
-    columns.push_back(MakeColumn(table.columns.size(), TypeId::kBytea));
-    return columns;
+    const bool is_traced =
+        std::visit([&](const auto& operation) { return TraceOperation(operation, node, input); },
+                   node.operation);
+    if (!is_traced || input.size() < node.columns.size()) return std::nullopt;
+    input.resize(node.columns.size());
+    return input;
   }
-  const auto* filter = std::get_if<physical::Filter>(&node.operation);
-  const auto* projection = std::get_if<physical::Project>(&node.operation);
-  if (filter == nullptr && projection == nullptr) return std::nullopt;
-  auto input = TraceColumns(node.children[0], table, plan);
-  if (!input) return std::nullopt;
-  for (const ExpressionPtr& expression :
-       filter != nullptr ? SplitConjuncts(filter->condition) : projection->expressions) {
-    if (expression->node_count > kMaxNodeCount) return std::nullopt;
-    const ExpressionPtr result = RewriteExpression(expression, [&](const ExpressionPtr& part) {
-      return part->kind == ExpressionKind::kColumn ? input->at(part->index) : nullptr;
-    });
-    if (result->node_count > kMaxNodeCount) return std::nullopt;
-    (filter != nullptr ? plan.conditions : columns).push_back(result);
+
+ private:
+  // Each of these replaces `row`, the columns of the first child, by those of the node.
+
+  bool TraceOperation(const auto& /*operation*/, const PhysicalNode&, Columns&) { return false; }
+
+  bool TraceOperation(const physical::Scan& scan, const PhysicalNode&, Columns& row) {
+    if (std::exchange(has_search_, true) || !scan.is_point || !scan.yields_key ||
+        (scan.array_index && (scan.fetches_rows || !scan.further_arrays.empty())))
+      return false;
+    plan_.lookup = scan;
+    if (!AppendColumns(scan.columns, row)) return false;
+    row.push_back(MakeRowKey());
+    return true;
   }
-  return filter != nullptr ? input : columns;
+
+  bool TraceOperation(const physical::FindConflict& search, const PhysicalNode&, Columns& row) {
+    const IndexDefinition* index = table_.FindIndex(search.index_id);
+    if (std::exchange(has_search_, true) || search.table.GetDefinition().id != table_.id ||
+        search.existing_row_mode != LockMode::kNoKeyUpdate || index == nullptr ||
+        index->is_global || !index->domain_checks.empty() || !plan_.conditions.empty())
+      return false;
+    plan_.conflict_search = {search.index_id};
+    for (const ColumnSource& value : search.values)
+      plan_.conflict_search->proposed_values.emplace_back(value.table_column, row.at(value.source));
+    // No increment may use the second, the row's distribution value.
+    row.insert(row.end(), {MakeRowKey(), MakeColumn(table_.columns.size() + 1, TypeId::kBytea)});
+    return true;
+  }
+
+  bool TraceOperation(const physical::LockKey& lock, const PhysicalNode&, Columns& row) {
+    return lock.is_conflict_target && lock.action == physical::LockAction::kLock &&
+           lock.mode == LockMode::kNoKeyUpdate && !lock.yields_missing_rows &&
+           IsRowKey(*row.at(lock.key)) && AppendColumns(lock.columns, row);
+  }
+
+  bool TraceOperation(const physical::Values& values, const PhysicalNode&, Columns& row) {
+    return values.rows.size() == 1 && ReplaceColumns(values.rows[0], row);
+  }
+
+  bool TraceOperation(const physical::Project& projection, const PhysicalNode&, Columns& row) {
+    return ReplaceColumns(projection.expressions, row);
+  }
+
+  bool TraceOperation(const physical::Filter& filter, const PhysicalNode&, Columns& row) {
+    const ExpressionPtr condition = Substitute(filter.condition, row);
+    if (condition == nullptr) return false;
+    std::ranges::copy(SplitConjuncts(condition), std::back_inserter(plan_.conditions));
+    return true;
+  }
+
+  bool TraceOperation(const physical::Apply& apply, const PhysicalNode& node, Columns& row) {
+    const ExpressionPtr guard = apply.guard ? Substitute(*apply.guard, row) : nullptr;
+    if (guard == nullptr || !plan_.conflict_search) return false;
+    // The insertion of the proposed row.
+    if (guard->kind == ExpressionKind::kNot) return IsConflictTest(*guard->arguments[0]);
+    if (!IsConflictTest(*guard)) return false;
+    for (const ParameterBinding& binding : apply.bindings)
+      parameters_[binding.parameter] = row.at(binding.source);
+    const std::optional<Columns> right = TraceNode(node.children[1]);
+    if (right) row.insert(row.end(), right->begin(), right->end());
+    return right.has_value();
+  }
+
+  bool TraceOperation(const physical::WriteRow& write, const PhysicalNode&, Columns& row) {
+    // The search can be that of another table, whose row only supplies the key or the values.
+    if (write.kind != physical::WriteKind::kUpdate || !plan_.assignments.empty() ||
+        !IsRowKey(*row.at(*write.key)))
+      return false;
+    for (const ColumnSource& value : write.values)
+      plan_.assignments.push_back({value.table_column, row.at(value.source)});
+    return true;
+  }
+
+  ExpressionPtr MakeRowKey() const { return MakeColumn(table_.columns.size(), TypeId::kBytea); }
+  bool IsRowKey(const Expression& node) const {
+    return node.kind == ExpressionKind::kColumn && node.index == table_.columns.size();
+  }
+  // Such a condition holds for an existing row.
+  bool IsConflictTest(const Expression& node) const {
+    return node.kind == ExpressionKind::kIsNotNull && IsRowKey(*node.arguments[0]);
+  }
+
+  bool AppendColumns(const ColumnReader& reader, Columns& row) const {
+    for (const StoredColumn& column : reader.GetColumns()) {
+      if (column.position >= table_.columns.size()) return false;
+      row.push_back(MakeColumn(column.position, table_.columns[column.position].type));
+    }
+    return true;
+  }
+
+  bool ReplaceColumns(const Columns& expressions, Columns& row) const {
+    const Columns input = std::exchange(row, {});
+    for (const ExpressionPtr& expression : expressions) {
+      if (row.emplace_back(Substitute(expression, input)) == nullptr) return false;
+    }
+    return true;
+  }
+
+  // Returns null if `expression` or the result is too large.
+  ExpressionPtr Substitute(const ExpressionPtr& expression, const Columns& row) const {
+    if (expression->node_count > kMaxNodeCount) return nullptr;
+    ExpressionPtr result =
+        RewriteExpression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
+          if (part->kind == ExpressionKind::kColumn) return row.at(part->index);
+          if (part->kind == ExpressionKind::kParameter && parameters_.contains(part->index))
+            return parameters_.at(part->index);
+          return nullptr;
+        });
+    if (result->node_count > kMaxNodeCount) return nullptr;
+    while (result->kind == ExpressionKind::kCase && IsConflictTest(*result->arguments[0]))
+      result = result->arguments[1];
+    return result;
+  }
+
+  IncrementPlan& plan_;
+  const TableDefinition& table_;
+  std::map<uint32_t, ExpressionPtr> parameters_;  // Those that an Apply binds.
+  bool has_search_ = false;
+};
+
+// Returns the first update in the tree of `node`, or null.
+const physical::WriteRow* FindUpdate(const PhysicalNode& node) {
+  const auto* write = std::get_if<physical::WriteRow>(&node.operation);
+  if (write != nullptr && write->kind == physical::WriteKind::kUpdate) return write;
+  for (const PhysicalNode& child : node.children) {
+    if (const physical::WriteRow* update = FindUpdate(child)) return update;
+  }
+  return nullptr;
 }
 
 // Returns false unless the conditions and the assignments of `plan` commute with themselves.
@@ -161,7 +298,7 @@ bool ComputeFootprint(const TableDefinition& table, IncrementPlan& plan) {
   }
   for (IncrementPlan::Assignment& assignment : plan.assignments) {
     if (analysis.IsCounter(assignment.position)) {
-      if (!FindAmount(assignment, table.columns[assignment.position].type)) return false;
+      if (!FindAmount(assignment, plan.write.table)) return false;
       continue;
     }
     if (analysis.UsesCounter(assignment.value)) return false;
@@ -201,23 +338,19 @@ bool IncrementPlan::AcceptsTable(const TableDefinition& table) const {
 }
 
 std::shared_ptr<const IncrementPlan> PlanIncrement(const FragmentPlan& fragment) {
-  const PhysicalNode& root = fragment.root;
-  const auto* write = std::get_if<physical::WriteRow>(&root.operation);
-  if (write == nullptr || fragment.result != FragmentResult::kNoRows ||
-      write->kind != physical::WriteKind::kUpdate || !write->moving_positions.empty())
-    return nullptr;
+  if (fragment.result != FragmentResult::kNoRows) return nullptr;
+  const physical::WriteRow* write = FindUpdate(fragment.root);
+  if (write == nullptr || !write->moving_positions.empty()) return nullptr;
   const TableDefinition& table = write->table.GetDefinition();
   if (table.IsReplicated() || std::ranges::none_of(table.columns, &ColumnDefinition::is_reservable))
     return nullptr;
   auto plan = std::make_shared<IncrementPlan>();
   plan->write = *write;
-  const auto columns = TraceColumns(root.children[0], table, *plan);
-  if (!columns) return nullptr;
-  // The look-up can be that of another table, whose row only supplies the key or the values.
-  const Expression& key = *columns->at(*write->key);
-  if (key.kind != ExpressionKind::kColumn || key.index != table.columns.size()) return nullptr;
-  for (const ColumnSource& value : write->values)
-    plan->assignments.push_back({value.table_column, columns->at(value.source)});
+  // Above the update, only ON CONFLICT has further nodes.
+  if (!UpdateTracer(*plan).TraceNode(fragment.root) ||
+      (!plan->conflict_search &&
+       write != std::get_if<physical::WriteRow>(&fragment.root.operation)))
+    return nullptr;
   return ComputeFootprint(table, *plan) && plan->AcceptsTable(table) ? plan : nullptr;
 }
 

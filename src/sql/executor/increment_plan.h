@@ -1,6 +1,6 @@
 #pragma once
 
-// Recognizes the fragments that only add amounts to the reservable columns of one row.
+// Recognizes the fragments that only add amounts to the reservable columns of rows with given keys.
 
 #include <memory>
 #include <optional>
@@ -18,7 +18,7 @@ struct IncrementPlan {
   struct Assignment {
     ColumnPosition position = 0;
     ExpressionPtr value;
-    ExpressionPtr amount;  // Null unless the column is reservable. It references no column.
+    ExpressionPtr amount;  // Null unless it is reservable. Its columns are those of the row key.
     bool is_subtraction = false;
   };
 
@@ -28,7 +28,14 @@ struct IncrementPlan {
   // Whether the indexes and constraints of `table`, which has the rows, let increments commute.
   bool AcceptsTable(const TableDefinition& table) const;
 
-  physical::Scan lookup;
+  // The search of INSERT ... ON CONFLICT DO UPDATE.
+  struct ConflictSearch {
+    ObjectId index_id = 0;
+    std::vector<std::pair<ColumnPosition, ExpressionPtr>> proposed_values;
+  };
+
+  physical::Scan lookup;  // Of one key, or of a list of row keys. Unused with `conflict_search`.
+  std::optional<ConflictSearch> conflict_search;
   physical::WriteRow write;
   std::vector<ExpressionPtr> conditions;
   std::vector<Assignment> assignments;

@@ -83,6 +83,8 @@ class ExecutionState {
   ChunkAccessCounter access_counter;  // On a data node.
   // Exactly one of these is set.
   ShardAccess* shard = nullptr;
+  // The sorted keys that TryIncrement() has handled in this run, which the scan omits.
+  std::vector<std::string> incremented_keys;
   CoordinatorState* coordinator = nullptr;
   // The root of a batched fragment while further runs follow, or null. Its operator is kept if its
   // Restart() succeeds.

@@ -32,6 +32,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     for (size_t step = 0; step < kBatchRowCount && next_prefix_ < prefix_count_; ++step) {
       if (operation_.is_point) {
         std::string& key = MakePrefix(next_prefix_++);
+        if (std::ranges::binary_search(state_.incremented_keys, key)) continue;
         CO_ASSIGN_OR_RETURN(auto value, co_await state_.shard->Read(key));
         for (size_t index = 1; !value && index < storage_ids_.size(); ++index) {
           ReplaceStorageId(storage_ids_[index], key);

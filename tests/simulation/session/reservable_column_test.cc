@@ -62,6 +62,60 @@ TEST_F(ReservableColumnTest, CommitsOnOneRowOverlap) {
   EXPECT_EQ(ReadBalances(), "11;100;SELECT 2;Z;");
 }
 
+TEST_F(ReservableColumnTest, ListsAndUpsertsShareTheirRows) {
+  RunSuccessfully(
+      *client_,
+      "CREATE TABLE totals (shop int, day int, id int, total numeric(8, 2) CHECK (total "
+      ">= 0), PRIMARY KEY (shop, id), UNIQUE (shop, day)); INSERT INTO totals VALUES (1, "
+      "1, 1, 0); ALTER TABLE totals ALTER total SET (reservable = true)");
+  const auto holder = BeginWith({FormatIncrement(1, 1), FormatIncrement(2, 1),
+                                 "UPDATE totals SET total = total + 1 WHERE shop = 1 AND id = 1"});
+  const auto client = BeginWith({}, 1);
+  const std::string upsert =
+      "INSERT INTO accounts AS a VALUES {} ON CONFLICT (id) DO UPDATE SET balance = a.balance + "
+      "excluded.balance";
+  const struct {
+    std::string query, expected_replies;
+  } kTestCases[] = {
+      {"UPDATE accounts SET balance = balance + 2 WHERE id IN (2, NULL, 1, 2)", "UPDATE 2;Z;"},
+      {"UPDATE accounts SET balance = balance + CASE id WHEN 1 THEN -10 ELSE 10 END WHERE id = "
+       "ANY('{0,1,2}')",
+       "UPDATE 2;Z;"},
+      {fmt::format(fmt::runtime(upsert), "(1, 100)") + " WHERE a.balance > 0", "INSERT 0 1;Z;"},
+      {fmt::format(fmt::runtime(upsert), "(2, 1000), (3, 7)"), "INSERT 0 2;Z;"},
+      {"INSERT INTO totals VALUES (1, 1, 9, 0.25) ON CONFLICT (shop, day) DO UPDATE SET total = "
+       "totals.total + excluded.total",
+       "INSERT 0 1;Z;"},
+      // The proposed row must be valid, as in PostgreSQL.
+      {"SAVEPOINT s;" + fmt::format(fmt::runtime(upsert), "(1, -1)"), "SAVEPOINT;error 23514;Z;"},
+      {"ROLLBACK TO s; COMMIT", "ROLLBACK;COMMIT;Z;"},
+  };
+  for (const auto& test_case : kTestCases) {
+    client->SendQuery(test_case.query);
+    simulation_.RunFor(10 * kStepTime);
+    ASSERT_EQ(client->TakeReplies(), test_case.expected_replies) << test_case.query;
+  }
+  RunSuccessfully(*holder, "COMMIT");
+  EXPECT_EQ(ReadBalances(), "193;1113;7;SELECT 3;Z;");
+  EXPECT_EQ(client->RunQuery("SELECT total FROM totals"), "1.25;SELECT 1;Z;");
+  RunSuccessfully(*client, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  EXPECT_EQ(client->RunQuery(fmt::format(fmt::runtime(upsert), "(1, 1), (1, 2)")),
+            "error 21000;Z;");
+}
+
+TEST_F(ReservableColumnTest, ListUpdatesEachRowOnceIfOnlySomeAreAdmitted) {
+  RunSuccessfully(*client_, "INSERT INTO accounts SELECT n, 100 FROM generate_series(3, 8) n");
+  const auto holder = BeginWith({FormatIncrement(5, -60)});
+  const auto client = BeginWith({}, 1);
+  StartQuery(*client,
+             "UPDATE accounts SET balance = balance - 50 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)");
+  EXPECT_EQ(client->TakeReplies(), "");
+  RunSuccessfully(*holder, "ROLLBACK");
+  EXPECT_EQ(client->AwaitReplies(), "UPDATE 8;Z;");
+  RunSuccessfully(*client, "COMMIT");
+  EXPECT_EQ(ReadBalances(), "50;50;50;50;50;50;50;50;SELECT 8;Z;");
+}
+
 TEST_F(ReservableColumnTest, PreparesThatArriveInOppositeOrdersCommit) {
   SimulatedNode& first_primary = FindPrimaryOfAccount(1);
   SimulatedNode& second_primary = FindPrimaryOfAccount(2);
