@@ -1,6 +1,5 @@
 #include "datanode/call_run.h"
 
-#include "common/metrics.h"
 #include "datanode/request_access.h"
 #include "txn/call_access.h"
 
@@ -11,8 +10,6 @@ namespace {
 constexpr size_t kMaxFragmentCount = 1024;
 constexpr size_t kMaxResultSize = size_t{1} << 20;  // Of all its fragments, in bytes.
 constexpr size_t kMaxWriteCount = 4096;
-
-Counter call_counter("data_call_runs_total", "Runs of delegated calls, including their trials.");
 
 class CallRun final : public CallAccess {
  public:
@@ -133,7 +130,11 @@ Task<Result<ResultChunk>> RunCall(Request& request, std::string_view arguments) 
       message.locking_request_count > 0)
     co_return MakeError(sql_state::kProtocolViolation,
                         "a delegated call must be the only request of a one-shot transaction");
-  call_counter.Increment();
+  // It needs no trial: no other group has to agree on an order, and it holds no row for a round
+  // trip.
+  LocalTransaction& transaction = *request.GetTransaction();
+  transaction.policy = data_protocol::ContentionPolicy::kChaining;
+  transaction.lock_release = data_protocol::LockRelease::kAtPrepare;
   const CommandId command_id = message.command_id;
   CallRun run(request);
   Result<ResultChunk> result = co_await request.FindCall()->Run(arguments, run);

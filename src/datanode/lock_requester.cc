@@ -1,7 +1,5 @@
 #include "datanode/lock_requester.h"
 
-#include "txn/call_access.h"
-
 namespace snapshard::datanode {
 namespace {
 
@@ -43,9 +41,7 @@ Status LockTimeout::CheckExpiry() const {
 bool LockRequester::IsEligibleForChains() const {
   const data_protocol::Execute& message = request_.GetMessage();
   const LocalTransaction& transaction = GetTransaction();
-  const CallFragment* call = request_.FindCall();
   return message.locks_first && !message.is_read_committed && !message.is_dry_run &&
-         (call == nullptr || call->JoinsChains()) &&
          !request_.GetReadTracker().HasRecordedUnlockedRead() &&
          (transaction.owner.acquisitions.GetSize() + transaction.claims.acquisitions.GetSize() <
           CommitChains::kMaxLockCount);
@@ -219,6 +215,10 @@ Task<Status> LockRequester::WaitForPredecessors() {
   LockTimeout timeout(request_);
   while (LocalTransaction* predecessor = chains.FindUndecidedPredecessor(transaction)) {
     CO_RETURN_IF_ERROR(timeout.CheckExpiry());
+    if (request_.GetMessage().lock_timeout_ms == 0) {
+      co_await transactions_.WaitForDecision(predecessor->GetId());
+      continue;
+    }
     transactions_.MarkAwaited(*predecessor);
     co_await Sleep(request_.GetLoop(), kDecisionPollInterval);
   }

@@ -49,8 +49,6 @@ class CallAccess {
 
 class CallFragment {
  public:
-  // Whether a trial may claim its contended rows. Otherwise it waits for their holders' outcomes.
-  virtual bool JoinsChains() const = 0;
   // Returns the whole result. `arguments` and `access` outlive the task.
   virtual Task<Result<ResultChunk>> Run(std::string_view arguments, CallAccess& access) const = 0;
 

@@ -69,6 +69,7 @@ struct FragmentRequest {
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
   bool has_increment_plan = false;  // A READ COMMITTED statement would share the lock of its row.
+  bool is_call = false;             // It is a delegated call, as in txn/call_access.h.
   // It belongs to a routine's write within the scope of a READ COMMITTED statement.
   bool is_shared_write = false;
   // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().

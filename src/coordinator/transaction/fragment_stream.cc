@@ -164,6 +164,11 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   ++participant->locking_request_count;
   execute.prepares = request_.is_final;
   if (request_.is_final) participant->vote_state = VoteState::kRequested;
+  if (request_.is_call) {
+    // The primary assumes these without a Proceed.
+    participant->policy = data_protocol::ContentionPolicy::kChaining;
+    participant->lock_release = data_protocol::LockRelease::kAtPrepare;
+  }
   execute.reports_finish =
       execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
   if (request_.command_id != attempt_.broadcast_command_id) ++attempt_.last_request_number;

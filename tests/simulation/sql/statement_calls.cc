@@ -17,7 +17,6 @@ Statements ListTemplates() {
                           MakeAccountRead({})};
   for (const StatementType type : {kReadAccounts, kLockAccountShared, kLockAccountExclusive})
     templates.push_back(MakeAccountRead({&Row::id, 0}, type));
-  std::ranges::copy(MakeCounterIncrement({}, /*form=*/0), std::back_inserter(templates));
   for (const Table table : {kEntries, kBatches, kHolds, kAliases, kParents, kChildren}) {
     templates.insert(templates.end(), {MakeInsert(table, {}), MakeInsertIfAbsent(table, {})});
     for (const Filter filter :
@@ -45,10 +44,6 @@ std::string FormatQuery(const Statement& statement) {
       has_one_column ? 1 : 3, has_one_column ? "c1" : "c1, c2, c3", query);
 }
 
-std::string_view GetFunctionName(bool reads_after_locks) {
-  return reads_after_locks ? "run_statements" : "run_chained_statements";
-}
-
 }  // namespace
 
 bool StatementCall::SupportsStatement(const Statement& statement) {
@@ -59,19 +54,16 @@ Statements StatementCall::MakeFunctionCreation() {
   std::string branches;
   for (const Statement& statement : ListTemplates())
     branches += fmt::format(" WHEN {} THEN {}", *FindTemplate(statement), FormatQuery(statement));
-  Statements statements;
-  for (const bool reads_after_locks : {false, true}) {
-    statements.push_back({fmt::format(
-        "CREATE OR REPLACE FUNCTION {}(routing_key int, codes int[]) RETURNS TABLE (step int, "
-        "column_count int, c1 text, c2 text, c3 text) LANGUAGE plpgsql AS ' DECLARE p1 int; p2 int;"
-        " p3 int; row_total bigint; BEGIN c2 := 0; c3 := 0;"
-        " FOR n IN 0..cardinality(codes) / 4 - 1 LOOP step := n; row_total := 0;"
-        " p1 := codes[4 * n + 2]; p2 := codes[4 * n + 3]; p3 := codes[4 * n + 4];"
-        " CASE codes[4 * n + 1] {} END CASE;"
-        " column_count := 0; c1 := row_total; c2 := 0; c3 := 0; RETURN NEXT; END LOOP; END '",
-        GetFunctionName(reads_after_locks), branches)});
-  }
-  return statements;
+  return {{fmt::format(
+      "CREATE OR REPLACE FUNCTION run_statements(routing_key int, codes int[]) RETURNS TABLE (step "
+      "int, "
+      "column_count int, c1 text, c2 text, c3 text) LANGUAGE plpgsql AS ' DECLARE p1 int; p2 int;"
+      " p3 int; row_total bigint; BEGIN c2 := 0; c3 := 0;"
+      " FOR n IN 0..cardinality(codes) / 4 - 1 LOOP step := n; row_total := 0;"
+      " p1 := codes[4 * n + 2]; p2 := codes[4 * n + 3]; p3 := codes[4 * n + 4];"
+      " CASE codes[4 * n + 1] {} END CASE;"
+      " column_count := 0; c1 := row_total; c2 := 0; c3 := 0; RETURN NEXT; END LOOP; END '",
+      branches)}};
 }
 
 Statement StatementCall::MakeQuery() const {
@@ -81,8 +73,7 @@ Statement StatementCall::MakeQuery() const {
     codes.insert(codes.end(), statement.parameters.begin(), statement.parameters.end());
     codes.insert(codes.end(), kMaxParameterCount - statement.parameters.size(), 0);
   }
-  return {fmt::format("SELECT * FROM {}($1::int, '{{{}}}')", GetFunctionName(reads_after_locks),
-                      fmt::join(codes, ",")),
+  return {fmt::format("SELECT * FROM run_statements($1::int, '{{{}}}')", fmt::join(codes, ",")),
           {routing_key}};
 }
 

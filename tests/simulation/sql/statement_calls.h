@@ -18,8 +18,6 @@ struct StatementCall {
 
   Statements statements;
   int64_t routing_key = 0;  // It usually hashes to the group of all their rows.
-  // Selects one of two equal functions. Only that without such calls joins commit chains.
-  bool reads_after_locks = false;
 };
 
 }  // namespace snapshard::simulation

@@ -223,7 +223,11 @@ Statement MakeCounterRemoval() { return {"DROP TABLE IF EXISTS counters, counter
 
 Statements MakeCounterIncrement(Row change, uint64_t form) {
   constexpr std::array<std::string_view, kIncrementFormCount> kTexts = {
-      "UPDATE counters SET total = total + $2 WHERE id = $1"};
+      "UPDATE counters SET total = total + $2 WHERE id = $1",
+      "UPDATE counters SET total = total + CASE id WHEN $1 THEN $2::int ELSE 0 END WHERE id IN (1, "
+      "$1)",
+      "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET total = counters.total "
+      "+ excluded.total"};
   return {{std::string(kTexts.at(form)), {change.id, change.reference}},
           {"INSERT INTO counter_changes VALUES ($1, $2, $3)",
            {change.id, change.token, change.reference}}};

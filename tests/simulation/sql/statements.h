@@ -124,7 +124,7 @@ Statements MakeViolationQueries();
 // Each account has a counter in a reservable column, which equals the sum of its `counter_changes`.
 Statements MakeCounterCreation();
 Statement MakeCounterRemoval();
-inline constexpr uint64_t kIncrementFormCount = 1;
+inline constexpr uint64_t kIncrementFormCount = 3;
 // `change` is as the update of an account.
 Statements MakeCounterIncrement(Row change, uint64_t form);
 Statement MakeCounterAudit();

@@ -187,7 +187,7 @@ Statements TransactionGenerator::GenerateOrderedPayment() {
 }
 
 StatementCall TransactionGenerator::GenerateCall(const BucketMap& map) {
-  StatementCall call{.routing_key = ChooseAccount(), .reads_after_locks = random_.IsOneIn(2)};
+  StatementCall call{.routing_key = ChooseAccount()};
   const auto get_group = [&](int64_t key) {
     return map.GetGroup(sql::GetBucket(sql::Value::FromInteger(key)));
   };
@@ -198,7 +198,7 @@ StatementCall TransactionGenerator::GenerateCall(const BucketMap& map) {
           ? MakeAccountRead({&Row::id, call.routing_key}, kLockAccountExclusive)
           : MakeAccountUpdate(GenerateUpdate(call.routing_key, GenerateInteger(-1, 2)), true));
   for (int64_t count = GenerateInteger(1, 3); count > 0; --count) {
-    if (!call.reads_after_locks || random_.IsOneIn(3)) {
+    if (random_.IsOneIn(2)) {
       Append(call.statements, GenerateLocalChange(is_local));
     } else if (random_.IsOneIn(map.group_count == 1 ? 2 : 30)) {
       const Statements more = random_.IsOneIn(2) ? GenerateRead() : GenerateChange();
@@ -234,11 +234,6 @@ Statements TransactionGenerator::GenerateLocalChange(KeyFilter is_local) {
       return {MakeDelete(kBatches, {&Row::id, batch_row_id})};
     case 2:
       return {MakeInsertIfAbsent(kBatches, {batch_row_id, 1, AllocateTokens()})};
-    case 3:
-      // A function with increments and later reads is not delegated, so only some seeds have both.
-      if (max_amount_ == kInitialBalance)
-        return MakeCounterIncrement(GenerateUpdate(account_id, 1), /*form=*/0);
-      [[fallthrough]];
     default:
       next_token_ = FindLocalKey(is_local, next_token_);
       return {MakeInsert(kEntries, GenerateNewRow(account_id))};

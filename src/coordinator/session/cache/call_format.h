@@ -36,9 +36,7 @@ struct CallDefinition {
   // The TableAccess::kinds that the coordinator records before the call. It may have no others.
   std::map<ObjectId, uint8_t> access_kinds;
   std::map<StorageId, uint64_t> row_counts;  // For the planner.
-  bool joins_chains = false;                 // As in CallFragment.
-  SNAPSHARD_FIELDS(catalog_digest, routine_id, access, bucket_map, access_kinds, row_counts,
-                   joins_chains)
+  SNAPSHARD_FIELDS(catalog_digest, routine_id, access, bucket_map, access_kinds, row_counts)
 };
 
 // The result of the request is one encoded sql::Value.

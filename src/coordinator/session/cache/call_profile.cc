@@ -25,14 +25,10 @@ void CallTrace::RecordQuery(const std::shared_ptr<const PlannedStatement>& plan,
   if (!is_delegable || sql::GetTableAccesses(*plan->plan).GetAccesses().empty()) return;
   if (std::ranges::count(plans, plan) == 0) plans.push_back(plan);
   if (starts_round) ++round_count;
-  has_locked |= plan->acquires_locks;
-  reads_after_lock |= has_locked && !plan->locks_all_reads;
 }
 
 std::optional<GroupId> CallProfile::ChooseGroup(sql::RowView inputs, const BucketMap& map) const {
-  // Without the chains it would hold a row exclusively that it now shares with other increments.
-  if (credit_ <= 0 || (has_increment_plan_ && reads_after_lock_)) return std::nullopt;
-  return PredictGroup(inputs, map);
+  return credit_ > 0 ? PredictGroup(inputs, map) : std::nullopt;
 }
 
 std::optional<GroupId> CallProfile::PredictGroup(sql::RowView inputs, const BucketMap& map) const {
@@ -50,13 +46,11 @@ const std::shared_ptr<const FragmentCode>& CallProfile::GetCode(
     ObjectId routine_id, const BucketMap& map,
     const std::shared_ptr<const FragmentCode>& catalog_code) {
   if (code_ != nullptr && code_map_version_ == map.version) return code_;
-  // A query that reads without a lock awaits its predecessors, so a trial would gain nothing.
   CallDefinition definition{.catalog_digest = ComputeSha256(catalog_code->bytes),
                             .routine_id = routine_id,
                             .access = access_,
                             .bucket_map = map,
-                            .row_counts = row_counts_,
-                            .joins_chains = !reads_after_lock_};
+                            .row_counts = row_counts_};
   for (const TableAccess& access : accesses_.GetAccesses())
     definition.access_kinds[access.table_id] = access.kinds;
   code_ = FragmentCode::Create(std::string(kCallDefinitionMarker) + Encode(definition),
@@ -92,11 +86,8 @@ void CallProfile::AddPlans(const CallTrace& trace) {
       accesses_.Add(access);
     for (const auto& [id, count] : plan->row_counts) row_counts_[id] = static_cast<uint64_t>(count);
     locks_all_reads_ &= plan->locks_all_reads;
-    has_increment_plan_ |= sql::HasIncrementPlan(*plan->plan);
   }
-  if (count_kinds() != old_kind_count || (trace.reads_after_lock && !reads_after_lock_))
-    code_.reset();
-  reads_after_lock_ |= trace.reads_after_lock;
+  if (count_kinds() != old_kind_count) code_.reset();
 }
 
 void CallProfile::RecordDelegatedCall() {

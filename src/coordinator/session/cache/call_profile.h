@@ -12,8 +12,6 @@ struct CallTrace {
 
   std::vector<std::shared_ptr<const PlannedStatement>> plans;  // Distinct.
   size_t round_count = 0;                                      // Of the queries that use tables.
-  bool has_locked = false;
-  bool reads_after_lock = false;  // A query that may read without a lock has followed a lock.
   bool is_delegable = true;
 };
 
@@ -35,7 +33,6 @@ class CallProfile {
   // Of all plans so far.
   const TableAccessSet& GetTableAccesses() const { return accesses_; }
   bool LocksAllReads() const { return locks_all_reads_; }
-  bool HasIncrementPlan() const { return has_increment_plan_; }
   // `catalog_code` has the CallCatalog of this profile.
   const std::shared_ptr<const FragmentCode>& GetCode(
       ObjectId routine_id, const BucketMap& map,
@@ -45,6 +42,7 @@ class CallProfile {
   void RecordCoordinatorCall(const CallTrace& trace, sql::RowView inputs, const BucketMap& map,
                              std::optional<GroupId> group);
   void RecordDelegatedCall();
+  // The call had a group, but its attempt may not delegate it, because earlier ones have failed.
   void RecordDeclinedCall();
 
  private:
@@ -53,7 +51,7 @@ class CallProfile {
   static constexpr int kMaxDebt = 1024;
   static constexpr int kInitialCredit = 16;
   static constexpr int kMaxCredit = 32;
-  static constexpr int kDeclinedCallCost = 3;
+  static constexpr int kDeclinedCallCost = 4;  // Its run on the coordinator may add 1.
 
   // Returns the group to which all routing inputs hash, if there is one.
   std::optional<GroupId> PredictGroup(sql::RowView inputs, const BucketMap& map) const;
@@ -65,8 +63,6 @@ class CallProfile {
   TableAccessSet accesses_;
   std::map<StorageId, uint64_t> row_counts_;
   bool locks_all_reads_ = true;
-  bool reads_after_lock_ = false;
-  bool has_increment_plan_ = false;
   // Bit i: input i has hashed to the group of each suitable call so far.
   uint64_t routing_mask_ = UINT64_MAX;
   int credit_ = -kInitialDebt;

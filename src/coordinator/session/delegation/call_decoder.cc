@@ -87,7 +87,6 @@ class RoutineFragment final : public PlanlessFragment, public CallFragment {
         definition_(std::make_shared<const CallDefinition>(std::move(definition))) {}
 
   const CallFragment* FindCall() const override { return this; }
-  bool JoinsChains() const override { return definition_->joins_chains; }
 
   Task<Result<ResultChunk>> Run(std::string_view bytes, CallAccess& access) const override {
     CO_ASSIGN_OR_RETURN(const CallArguments arguments, Decode<CallArguments>(bytes));

@@ -67,12 +67,16 @@ Task<Result<std::optional<sql::Value>>> TryDelegateCall(SessionState& session, O
   TransactionBlock& block = session.block;
   Transaction& transaction = block.GetTransaction();
   const auto choose_group = [&] {
-    return transaction.MayDelegateCall() && !block.HasOutdatedCatalog()
-               ? profile.ChooseGroup(call.arguments.subspan(2), *transaction.GetBucketMap(nullptr))
-               : std::nullopt;
+    return block.HasOutdatedCatalog()
+               ? std::nullopt
+               : profile.ChooseGroup(call.arguments.subspan(2), *transaction.GetBucketMap(nullptr));
   };
   if (!choose_group() || session.IsReadOnly() || session.GetCatalog().IsCommitted(kStandbyMarkerId))
     co_return std::nullopt;
+  if (!transaction.MayDelegateCall()) {
+    profile.RecordDeclinedCall();
+    co_return std::nullopt;
+  }
   const auto catalog_code = session.host.GetRoutineCache().GetCatalogCode(
       session.GetCatalog(), *transaction.GetCatalog());
   std::optional<std::string> arguments = EncodeArguments(session, call);
@@ -96,7 +100,7 @@ Task<Result<std::optional<sql::Value>>> TryDelegateCall(SessionState& session, O
                                            .acquires_locks = true,
                                            .is_final = true,
                                            .is_statement_locking = true,
-                                           .has_increment_plan = profile.HasIncrementPlan(),
+                                           .is_call = true,
                                            .map_version = map->version});
   const Result<ResultChunk> chunk = co_await stream->ReadChunk();
   if (chunk.GetStatus().HasCode(kOutdatedCall)) {
@@ -105,7 +109,6 @@ Task<Result<std::optional<sql::Value>>> TryDelegateCall(SessionState& session, O
   }
   if (chunk.GetStatus().HasCode(kDeclinedCall)) {
     declined_call_counter.Increment();
-    profile.RecordDeclinedCall();
     co_return transaction.AbandonCall(chunk.GetStatus());
   }
   CO_RETURN_IF_ERROR(chunk.GetStatus());
