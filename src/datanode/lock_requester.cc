@@ -160,6 +160,16 @@ void LockRequester::ReportWait() {
     LocalTransaction* holder = transactions_.Find(blocker->transaction_id);
     if (holder != nullptr) ReportWaiter(*holder);
   }
+  if (transaction.lock_request.bypass == LockBypass::kIncrements) ReportBlockingPrepare();
+}
+
+// The withdrawal of an early prepare would make the holder's lock an increment lock again.
+void LockRequester::ReportBlockingPrepare() {
+  const LockOwner* blocker = LockTable::FindBlocker(GetTransaction().lock_request);
+  LocalTransaction* holder = transactions_.Find(blocker->transaction_id);
+  if (holder != nullptr && holder->increments.undo_point && !holder->owner.IsChained() &&
+      !std::exchange(holder->increments.undo_point->has_reported_waiter, true))
+    request_.GetContext().deadlock_detector.SendReport(holder->owner, {.reports_waiter = true});
 }
 
 void LockRequester::ReportWaiter(LocalTransaction& holder) {

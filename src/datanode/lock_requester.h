@@ -57,6 +57,7 @@ class LockRequester {
   // start of a wait, and the second a grant.
   void ReportWait();
   void ReportEarlierWaiters();
+  void ReportBlockingPrepare();
   void ReportWaiter(LocalTransaction& holder);
   // An ordered transaction fails instead of waiting, which could close a cycle.
   Status LockInOrder(std::string_view key, LockMode mode);

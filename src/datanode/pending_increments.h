@@ -24,6 +24,7 @@ struct PendingIncrements {
   struct UndoPoint {
     size_t write_count;
     size_t acquisition_count;
+    bool has_reported_waiter = false;  // To the coordinator, which then withdraws an early prepare.
   };
 
   // Returns null unless the transaction has an increment lock on `key`.

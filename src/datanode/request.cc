@@ -341,7 +341,9 @@ void Request::SendResponse(Response response) {
   if (transaction_ != nullptr) {
     response.predecessor_ids = transaction_->predecessor_ids;
     response.timestamp = transaction_->timestamp;
-    response.has_lock_queue = LockTable::HasLongQueue(transaction_->owner);
+    response.has_lock_queue = LockTable::HasLongQueue(transaction_->owner) ||
+                              (transaction_->increments.are_claims_increments &&
+                               LockTable::HasLongQueue(transaction_->claims));
     response.has_contended_increments =
         context_.transactions.GetIncrements().IsContended(*transaction_);
     if (transaction_->lock_request.result >= LockResult::kDeadlock)

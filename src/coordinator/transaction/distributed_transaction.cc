@@ -109,6 +109,7 @@ void DistributedTransaction::MarkOneShot() {
 
 void DistributedTransaction::AdvanceRequests() {
   if (!commit_.IsActive() || attempt_.HasFailed()) return;
+  commit_.HandleWaiterReports();
   commit_.PrepareAfterFinalRequest();
   ResumePausedRequests(attempt_, context_);
   sequencer_.SendHeldRequests();

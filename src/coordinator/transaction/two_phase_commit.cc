@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 
 // A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
 constexpr Duration kEarlyPrepareTimeout = 500ms;
+// The same once it blocks an increment. A client that does not pause commits within this time.
+constexpr Duration kBlockingPrepareTimeout = 10ms;
 
 Counter commit_counter("coordinator_commits_total",
                        "Transactions that committed, read-only ones included.");
@@ -51,6 +53,14 @@ void TwoPhaseCommit::PrepareEarly(GroupClient& client, uint64_t fragment_id) {
   if (early_prepare_timer_ != nullptr) return;
   early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
   early_prepare_timer_->Start(kEarlyPrepareTimeout);
+}
+
+void TwoPhaseCommit::HandleWaiterReports() {
+  if (early_prepare_timer_ == nullptr || attempt_.scopes.IsOneShot()) return;
+  for (Participant& participant : attempt_.participants) {
+    if (std::exchange(participant.has_reported_waiter, false))
+      early_prepare_timer_->Start(kBlockingPrepareTimeout);
+  }
 }
 
 // A withdrawal is lost with its link, and then only an abort removes the prepare.

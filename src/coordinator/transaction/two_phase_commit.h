@@ -34,6 +34,8 @@ class TwoPhaseCommit {
   void WithdrawEarlyPrepares() { early_prepares_.WithdrawAll(); }
   // Follows each request that acquires locks, and prepares its group if no other is predicted.
   void PrepareEarly(GroupClient& client, uint64_t fragment_id);
+  // Withdraws the early prepares soon, if a group has reported that one blocks an increment.
+  void HandleWaiterReports();
   // Once a final request has been sent, prepares the other groups too.
   void PrepareAfterFinalRequest();
 

@@ -202,7 +202,8 @@ TEST_F(ReservableColumnTest, WithdrawnEarlyPrepareMakesItsIncrementPendingAgain)
   const auto first = BeginWith({FormatIncrement(1, 1)});
   ASSERT_EQ(GetCounterValue("coordinator_early_prepares_total"), early_prepare_count + 1);
   const auto second = BeginWith({}, 1);
-  EXPECT_EQ(second->RunQuery(FormatIncrement(1, 1000)), "UPDATE 1;Z;");
+  StartQuery(*second, FormatIncrement(1, 1000));
+  EXPECT_EQ(second->TakeReplies(), "UPDATE 1;Z;");
   EXPECT_EQ(second->RunQuery("COMMIT"), "COMMIT;Z;");
   EXPECT_EQ(first->RunQuery("COMMIT"), "COMMIT;Z;");
   EXPECT_EQ(ReadBalances(), "1111;100;SELECT 2;Z;");
