@@ -116,7 +116,13 @@ TEST_F(DelegatedCallTest, QuerySeesARowThatHasReachedTheStoreDuringItsLockWait) 
   StartQuery(*client_, "SELECT f(1, 0)");
   const auto writer = cluster_.LogIn();
   RunSuccessfully(*writer, "INSERT INTO entries VALUES (1, 1, 5)");
-  simulation_.RunFor(30s);
+  // The primary writes back only once enough commits have passed the horizon.
+  for (int count = 0; count < 60; ++count) {
+    RunSuccessfully(
+        *writer,
+        fmt::format("INSERT INTO entries SELECT n, {}, 0 FROM generate_series(3, 300) n", count));
+    simulation_.RunFor(500ms);
+  }
   RunSuccessfully(*other_client_, "COMMIT");
   EXPECT_EQ(client_->AwaitReplies(), "105;SELECT 1;Z;");
 }
@@ -184,10 +190,11 @@ TEST_F(DelegatedCallTest, CommitRequiresAnUnchangedCatalog) {
   for (const auto& test_case : kTestCases) {
     RunSuccessfully(*client_, "RESET ROLE;" + FormatFunction(kSum) + "; SET ROLE teller");
     WarmUp();
-    RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 0));
+    // A wait for a lock would by itself require a newer snapshot.
+    simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)), FindPrimaryOfAccount(1));
     StartQuery(*client_, "SELECT f(1, 1)");
-    RunSuccessfully(*cluster_.LogIn(GetCoordinatorId(1)), test_case.ddl);
-    RunSuccessfully(*other_client_, "ROLLBACK");
+    RunSuccessfully(*other_client_, test_case.ddl);
+    simulation_.HealNetwork();
     EXPECT_EQ(client_->AwaitReplies(), test_case.expected_replies);
   }
   EXPECT_EQ(ReadBalances(), "101;100;SELECT 2;Z;");
