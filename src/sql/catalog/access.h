@@ -54,7 +54,8 @@ struct AccessContext {
   // A delegated call is planned with it on a data node, so every member is encoded.
   SNAPSHARD_FIELDS(search_path, role, is_administrator, database_name, configured_database_name,
                    is_restoring, is_dumping, allows_row_security, ignores_forced_row_security,
-                   date_order, is_strict, uses_legacy_letter_case, checks_assertions, extra_errors)
+                   date_order, is_strict, uses_legacy_letter_case, checks_assertions, extra_errors,
+                   is_replica_session)
 };
 
 bool IsSuperuser(const Catalog& catalog, const AccessContext& access);

@@ -277,6 +277,8 @@ TEST_F(DelegatedCallTest, ResultsEqualThoseOfTheCoordinator) {
     CREATE TABLE events (account_id bigint REFERENCES accounts, day int, level level, size positive)
       PARTITION BY LIST (day);
     CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
+    CREATE TABLE marks (account_id bigint, id int, PRIMARY KEY (account_id, id));
+    CREATE TABLE notes (account_id bigint, id int, FOREIGN KEY (account_id, id) REFERENCES marks);
     CREATE TABLE rates (id int PRIMARY KEY, rate numeric) DISTRIBUTE BY REPLICATION;
     INSERT INTO rates VALUES (1, 1.50);
     INSERT INTO entries VALUES (1, 1, 10), (1, 2, 20), (1, 3, 30);
@@ -310,6 +312,10 @@ TEST_F(DelegatedCallTest, ResultsEqualThoseOfTheCoordinator) {
        "UPDATE entries SET amount = amount WHERE account_id = k; GET DIAGNOSTICS n = "
        "ROW_COUNT; RETURN n;",
        "3;"},
+      {"bigint",
+       "INSERT INTO notes VALUES (k, 7); DELETE FROM marks WHERE account_id = k AND id = 7; DELETE "
+       "FROM notes WHERE account_id = k; GET DIAGNOSTICS n = ROW_COUNT; RETURN n;",
+       "1;", "SET session_replication_role = replica;"},
       {"bigint SECURITY DEFINER", "RETURN count_entries(k);", "3;", "SET ROLE teller;"},
       {"bigint", "RETURN count_entries(k);", "2;", "SET ROLE teller;"},
   };
@@ -318,7 +324,8 @@ TEST_F(DelegatedCallTest, ResultsEqualThoseOfTheCoordinator) {
     RunSuccessfully(
         *client_,
         fmt::format(
-            "RESET ROLE; DROP FUNCTION IF EXISTS g; CREATE FUNCTION g(k bigint) RETURNS {} "
+            "RESET ROLE; RESET session_replication_role; DROP FUNCTION IF EXISTS g; CREATE "
+            "FUNCTION g(k bigint) RETURNS {} "
             "LANGUAGE plpgsql AS $$ DECLARE r accounts; n positive := 1; BEGIN SELECT * INTO "
             "r FROM accounts WHERE id = k FOR UPDATE; UPDATE accounts SET balance = "
             "r.balance WHERE id = k; {} END $$; {}",

@@ -12,6 +12,22 @@ constexpr size_t kMaxRoutingValueSize = 1024;
 // A call whose queries overlap already takes one round trip.
 constexpr size_t kMinRoundCount = 2;
 
+// A member that is not encoded would have its default value on the data node.
+struct AnyMember {
+  template <typename Member>
+  operator Member() const;
+};
+template <typename Aggregate, size_t... kIndexes>
+constexpr bool HasMembers(std::index_sequence<kIndexes...> /*indexes*/) {
+  return requires { Aggregate{(void(kIndexes), AnyMember())...}; };
+}
+constexpr size_t kEncodedMemberCount =
+    std::tuple_size_v<decltype(sql::AccessContext().GetFields())>;
+static_assert(
+    HasMembers<sql::AccessContext>(std::make_index_sequence<kEncodedMemberCount>()) &&
+        !HasMembers<sql::AccessContext>(std::make_index_sequence<kEncodedMemberCount + 1>()),
+    "SNAPSHARD_FIELDS of AccessContext must list every member");
+
 std::optional<GroupId> FindGroup(const sql::Value& input, const BucketMap& map) {
   if (input.IsNull() || input.GetMemorySize() > kMaxRoutingValueSize) return std::nullopt;
   return map.GetGroup(sql::GetBucket(input));
