@@ -44,6 +44,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [One owner for snapshots, failures and undo](transaction-layer.md)
 - [An independent review of that layer](transaction-layer-review.md)
 - [Reservable columns](reservable-columns.md)
+- [Delegated calls](delegated-calls.md)
 
 ## Replication and storage
 

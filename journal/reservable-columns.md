@@ -31,7 +31,9 @@ Their "before" is 0.5.0 and the last build without increments. Their "after" is 
 | Zipf 0.99 | 760, 736 | 2,600, 2,553, 2,546, 2,412 |
 | Server CPU per commit in µs, without a declaration or a hot row, alternating | 834, 839, 825 | 830, 847, 823 |
 
-With 64 clients, a million accounts and no delay, `skewed_accounts.py --reservable` measured 9,742, 6,951 and 7,918 transactions/s, and PostgreSQL 9,120, 7,982 and 8,217. That misses the target of 1.5 times; its limit was not profiled.
+With 64 clients, a million accounts and no delay, `skewed_accounts.py --reservable` measured 9,742, 6,951 and 7,918 transactions/s, and PostgreSQL 9,120, 7,982 and 8,217. That misses the target of 1.5 times.
+Later, on an idle machine with 32 cores: 8,027, 7,789 and 9,522 against 7,160, 6,915 and 7,842, so 1.12 to 1.21 times, with a p99 of 54 to 69 ms against 248 to 279.
+On 12 cores, the same clients reach only 13,031 without skew, and 8,915 with it. The transactions that lock the top row with `FOR UPDATE` (2%, about 3.4 ms each) exclude increments, and an increment that waits for a second row blocks them on its first.
 
 ## What failed
 
@@ -41,7 +43,7 @@ With 64 clients, a million accounts and no delay, `skewed_accounts.py --reservab
 ## What stands in the way
 
 - A transfer with a fee has two more statements than one without, and prepares its contended group after the others have voted. By the count of round trips, that bounds the ratio at 0.8 to 0.86.
-- `RETURNING`, `ON CONFLICT DO UPDATE`, `id IN (...)`, `coalesce(column, 0) + 1` and tables with row-level update triggers take the exclusive lock.
+- `RETURNING`, `coalesce(column, 0) + 1` and tables with row-level update triggers take the exclusive lock.
 - An admission evaluates the condition of each holder that has one, so its cost grows with the conditional debits in flight on that row.
 
 ## Independent test (model-run)

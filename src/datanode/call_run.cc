@@ -46,12 +46,18 @@ class CallRun final : public CallAccess {
       auto chunks = co_await ProduceChunks(fragment, nested.arguments, access, recorder);
       if (!request_.GetReadTracker().HasOutdatedKey() || IsLockFailure(chunks.GetStatus())) {
         AddUnlockedReads(recorder);
+        if (chunks.IsOk()) {
+          for (const ResultChunk& chunk : *chunks) access_counts_ += chunk.access_counts;
+        }
         co_return chunks;
       }
       writes.Truncate(initial_write_count);
     }
     co_return MakeOutdatedCallError();
   }
+
+  // The concatenation of ResultChunk::access_counts of all fragments.
+  std::string TakeAccessCounts() { return std::exchange(access_counts_, {}); }
 
  private:
   static Error MakeOutdatedCallError() {
@@ -117,6 +123,7 @@ class CallRun final : public CallAccess {
   // Until the first query that locks, a confirmed snapshot is recent enough.
   bool validates_reads_ = request_.GetMessage().is_snapshot_provisional;
   std::vector<KeyAccess> unlocked_reads_;  // Of the current query.
+  std::string access_counts_;
   size_t fragment_count_ = 0;
   size_t result_size_ = 0;
 };
@@ -140,9 +147,11 @@ Task<Result<ResultChunk>> RunCall(Request& request, std::string_view arguments) 
   Result<ResultChunk> result = co_await request.FindCall()->Run(arguments, run);
   request.SetCommand(command_id, /*read_command_offset=*/0, /*acquires_locks=*/true);
   request.GetReadTracker() = {};
+  if (!result.IsOk()) co_return result;
+  result->access_counts = run.TakeAccessCounts();
   // So the coordinator uses the result only once the catalog, the map and this primary are known to
   // have been current.
-  if (result.IsOk()) request.RequireVersion("", message.snapshot.version + 1);
+  request.RequireVersion("", message.snapshot.version + 1);
   co_return result;
 }
 

@@ -63,3 +63,20 @@ def test_counts_show_a_missing_and_an_unused_index(cluster, connection):
     assert connection.execute(query).fetchall() == [(*6 * [None], True)]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         connection.execute("SELECT pg_stat_reset()")
+
+
+def test_counts_include_delegated_calls(connection):
+    connection.execute("""
+        CREATE TABLE wallets (id int PRIMARY KEY, balance int);
+        INSERT INTO wallets VALUES (1, 0);
+        CREATE FUNCTION add_twice(k int) RETURNS void LANGUAGE plpgsql AS $$
+          DECLARE result int;
+          BEGIN
+            UPDATE wallets SET balance = balance + 1 WHERE id = k RETURNING balance INTO result;
+            UPDATE wallets SET balance = result + 1 WHERE id = k;
+          END $$""")
+    connection.execute("SET default_transaction_isolation = 'read committed'")
+    for _ in range(20):
+        connection.execute("SELECT add_twice(1)")
+    query = "SELECT n_tup_upd FROM pg_stat_user_tables WHERE relname = 'wallets'"
+    assert connection.execute(query).fetchall() == [(40,)]

@@ -278,7 +278,8 @@ TEST_F(DelegatedCallTest, ResultsEqualThoseOfTheCoordinator) {
       PARTITION BY LIST (day);
     CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
     CREATE TABLE marks (account_id bigint, id int, PRIMARY KEY (account_id, id));
-    CREATE TABLE notes (account_id bigint, id int, FOREIGN KEY (account_id, id) REFERENCES marks);
+    CREATE TABLE notes (account_id bigint, id int, PRIMARY KEY (account_id, id),
+                        FOREIGN KEY (account_id, id) REFERENCES marks);
     CREATE TABLE rates (id int PRIMARY KEY, rate numeric) DISTRIBUTE BY REPLICATION;
     INSERT INTO rates VALUES (1, 1.50);
     INSERT INTO entries VALUES (1, 1, 10), (1, 2, 20), (1, 3, 30);
@@ -313,8 +314,8 @@ TEST_F(DelegatedCallTest, ResultsEqualThoseOfTheCoordinator) {
        "ROW_COUNT; RETURN n;",
        "3;"},
       {"bigint",
-       "INSERT INTO notes VALUES (k, 7); DELETE FROM marks WHERE account_id = k AND id = 7; DELETE "
-       "FROM notes WHERE account_id = k; GET DIAGNOSTICS n = ROW_COUNT; RETURN n;",
+       "INSERT INTO notes VALUES (k, 7); DELETE FROM notes WHERE account_id = k AND id = 7; "
+       "GET DIAGNOSTICS n = ROW_COUNT; RETURN n;",
        "1;", "SET session_replication_role = replica;"},
       {"bigint SECURITY DEFINER", "RETURN count_entries(k);", "3;", "SET ROLE teller;"},
       {"bigint", "RETURN count_entries(k);", "2;", "SET ROLE teller;"},

@@ -113,6 +113,8 @@ Task<Result<std::optional<sql::Value>>> TryDelegateCall(SessionState& session, O
   }
   CO_RETURN_IF_ERROR(chunk.GetStatus());
   CO_ASSIGN_OR_RETURN(sql::Value result, Decode<sql::Value>(chunk->bytes));
+  session.statement_meter->RecordRequest(*group);
+  session.statement_meter->RecordChunk(chunk->access_counts);
   delegated_call_counter.Increment();
   profile.RecordDelegatedCall();
   co_return std::optional(std::move(result));
