@@ -31,6 +31,7 @@ A delivery takes 70 round trips under its locks. So no remedy for the hot column
 ## Measurements
 
 With round trips of 2 ms, as above, the first version measured 1,753 transactions/s in its first run and 2,426 in its second. 84% of the calls were delegated, 3% declined and 1 to 2% outdated.
+The final version measured, in one session and in this order, 1,819 and 2,583 with delegation, 729 without, and 2,423 with it.
 
 Without a delay, on an idle machine with 32 cores: 24 warehouses, 128 clients, three rounds of 4 s. In each round, the run with delegation came first, which may favor the other.
 
