@@ -15,7 +15,6 @@ namespace snapshard::datanode {
 // The limits of one transaction on one group, without spilled rows. Exceeding one is error 54000.
 inline constexpr size_t kMaxRowSize = size_t{32} << 20;  // Bytes of a key and its value.
 inline constexpr size_t kMaxBufferedSize = size_t{1} << 30;
-inline constexpr size_t kMaxBufferedRowCount = 10'000'000;  // Of writes, and also of locks.
 
 // A request's view of the rows: its transaction's writes, then the overlay, then the row store.
 // They are consulted in this order because versions move through them in this order.

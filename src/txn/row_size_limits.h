@@ -8,4 +8,7 @@ namespace snapshard {
 // after ADD COLUMN, whose constant defaults can take 16 MiB. A row must fit into one log entry.
 inline constexpr size_t kMaxRestoredRowSize = size_t{60} << 20;
 
+// The limit on the buffered writes of one transaction on one group, and also on its locks.
+inline constexpr size_t kMaxBufferedRowCount = 10'000'000;
+
 }  // namespace snapshard

@@ -9,6 +9,7 @@
 #include "sql/planner/row_changes.h"
 #include "sql/planner/scan_splitting.h"
 #include "sql/planner/triggers.h"
+#include "sql/planner/write_limit_check.h"
 
 namespace snapshard::sql {
 namespace {
@@ -151,6 +152,7 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   };
   const auto build_write = [&](const PlanNode& input) {
     Subplan plan = builder.Build(input, {.columns = input_columns});
+    AddWriteLimitCheck(builder, node, *target.table, plan);
     add_write(plan);
     return plan;
   };

@@ -4,6 +4,7 @@
 
 #include "common/node_id.h"
 #include "txn/identifiers.h"
+#include "txn/row_size_limits.h"
 
 namespace snapshard::sql {
 
@@ -24,6 +25,7 @@ struct PlannerOptions {
   GroupId group_count = 1;
   // A query runs in parallel only if it scans a table of this size. 0 disables that.
   uint32_t min_parallel_row_count = 0;
+  int64_t max_write_count = kMaxBufferedRowCount;  // That a group accepts from a transaction.
 };
 
 }  // namespace snapshard::sql

@@ -5,6 +5,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
+#include "sql/planner/statistics.h"
 
 namespace snapshard::sql {
 
@@ -66,8 +67,15 @@ Result<PreparedQuery> TestDatabase::PrepareQuery(const ast::Statement& statement
   RowCounts row_counts = SelectRowCounts(bound.statement, {});
   size_t index = 0;
   for (auto& [storage_id, count] : row_counts) count = row_counts_[index++ % row_counts_.size()];
+  Specialization specialization{ListScannedTables(bound.statement, *catalog_, access_),
+                                {.parameters = query.parameters}};
+  for (ScannedTable& table : specialization.tables) {
+    table.sample = std::make_shared<const TableSample>(
+        std::vector<SampledBlock>{{.row_weight = sampled_row_count_, .rows = {""}}});
+  }
   ASSIGN_OR_RETURN(query.plan,
-                   PlanStatement(std::move(bound.statement), *catalog_, row_counts, options_));
+                   PlanStatement(std::move(bound.statement), *catalog_, row_counts, options_,
+                                 sampled_row_count_ > 0 ? &specialization : nullptr));
   return query;
 }
 

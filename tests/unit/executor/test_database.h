@@ -35,6 +35,9 @@ class TestDatabase final : private VirtualTableSource {
   // The planner gets these counts in turn for the tables of each join, whatever their real sizes.
   void SetRowCounts(std::vector<double> row_counts) { row_counts_ = std::move(row_counts); }
   void SetMinParallelRowCount(uint32_t row_count) { options_.min_parallel_row_count = row_count; }
+  // Makes the planner use a sample by which each table has that many rows, all of them NULL.
+  void SetSampledRowCount(double row_count) { sampled_row_count_ = row_count; }
+  void SetMaxWriteCount(int64_t write_count) { options_.max_write_count = write_count; }
   MemoryCluster& GetCluster() { return cluster_; }
   // The output of EXPLAIN for the last statement.
   const std::string& GetLastPlan() const { return last_plan_; }
@@ -53,6 +56,7 @@ class TestDatabase final : private VirtualTableSource {
   AccessContext access_{.role = "test", .is_administrator = true};
   std::string last_plan_;
   std::vector<double> row_counts_ = {0};
+  double sampled_row_count_ = 0;
   PlannerOptions options_;
 };
 
