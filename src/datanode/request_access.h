@@ -21,7 +21,9 @@ inline constexpr size_t kMaxBufferedSize = size_t{1} << 30;
 class RequestAccess final : public ShardAccess {
  public:
   explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {
-    if (request.GetMessage().acquires_locks) context_.task_throttle->CountLockingRequest();
+    // The requests of an index build are no traffic to which it should yield.
+    if (request.GetMessage().acquires_locks && !request.IsLargeScan())
+      context_.task_throttle->CountLockingRequest();
   }
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;

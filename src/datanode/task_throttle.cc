@@ -23,8 +23,10 @@ Task<> TaskThrottle::Permit::WaitForGrant(int scan_thread_count) {
 bool TaskThrottle::MayRun(std::pair<TransactionId, uint64_t> ticket, int scan_thread_count) const {
   const TimePoint now = loop_.GetTime();
   if (now >= busy_period_.end_time) return true;
+  // An index build also occupies the log, the write-back and the compactions.
+  const bool is_build = ticket.first == kInvalidTransactionId;
   const int max_task_count =
-      now < overload_period_.end_time ? 1 : std::max(1, scan_thread_count / 2);
+      is_build || now < overload_period_.end_time ? 1 : std::max(1, scan_thread_count / 2);
   return std::distance(tickets_.lower_bound({ticket.first, 0}), tickets_.find(ticket)) <
          max_task_count;
 }

@@ -198,7 +198,10 @@ class PlanFragment final : public Fragment {
   explicit PlanFragment(FragmentPlan plan)
       : plan_(std::move(plan)), increment_plan_(PlanIncrement(plan_)) {}
 
-  bool IsLargeScan() const override { return plan_.is_large_scan; }
+  bool IsLargeScan() const override {
+    const auto* write = std::get_if<physical::WriteEntry>(&plan_.root.operation);
+    return plan_.is_large_scan || (write != nullptr && write->action == EntryAction::kBackfill);
+  }
 
   Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
                                                    uint64_t skipped_row_count,
