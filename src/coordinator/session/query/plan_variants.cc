@@ -98,7 +98,8 @@ Task<Result<std::shared_ptr<const sql::ExecutablePlan>>> ChoosePlanVariant(
   SampleCache& cache = session.host.GetSampleCache();
   if (!CheckSamples(cache, *generic)) {
     if (session.is_starting_early) co_return generic->plan;
-    co_await cache.WaitForFirstSamples(generic->scanned_tables);
+    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+        cache.WaitForFirstSamples(generic->scanned_tables)));
     if (!CheckSamples(cache, *generic)) co_return generic->plan;
   }
   // While all tables are small, every plan is fast, and the generic one tolerates growth.
