@@ -494,7 +494,7 @@ Task<Result<std::optional<bool>>> RequestAccess::ProbeUniqueKey(std::string_view
                       co_await LockNewest(key, LockMode::kKeyShare, policy, buffer));
   if (!newest) co_return std::optional<bool>();
   const bool is_newer = IsNewerThanSnapshot(*newest, LockMode::kKeyShare);
-  if (is_newer && (!newest->value || request_.GetMessage().locks_first))
+  if (is_newer && (request_.GetMessage().locks_first || !newest->value))
     CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
   requester_.ReleaseNewLock();
   if (!newest->value) co_return std::optional(false);
