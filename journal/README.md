@@ -77,6 +77,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [The change feed](change-feed.md)
 - [Sustained load on one machine](sustained-load.md)
 - [A store of years](large-stores.md)
+- [Batch jobs, index builds in ranges, and keys across partitions](batch-jobs.md)
 - [Removing an absent member from the voters, and swapping in a new one](membership-model.md)
 - [Replacing a dead host without an operator](host-agents.md)
 - [Which archived entries a restored step may rely on](confirmed-entries.md)
