@@ -17,7 +17,7 @@ class ControlCall final : private GroupCall {
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)
-      : GroupCall(client), message_(message), context_(context) {
+      : GroupCall(client), message_(std::move(message)), context_(context) {
     context.admission.SkipQueue();
     Start();
   }

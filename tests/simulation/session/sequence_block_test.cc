@@ -169,7 +169,8 @@ TEST(RandomSequenceTest, ValuesAreUniqueAndOrderedAcrossFailovers) {
           random.IsOneIn(2) ? interrupted_node->Kill() : interrupted_node->Pause();
       }
       for (auto& [connection, lower_bound, replies] : clients) {
-        if (!(replies += connection->TakeReplies()).ends_with("Z;")) continue;
+        replies += connection->TakeReplies();
+        if (!replies.ends_with("Z;")) continue;
         if (!replies.starts_with("error")) {
           ASSERT_GT(std::stoll(replies), lower_bound);
           ASSERT_TRUE(values.insert(std::stoll(replies)).second) << replies;
