@@ -38,17 +38,23 @@ enum Privilege : uint16_t {
   kUsagePrivilege = 1 << 7,
   kCreatePrivilege = 1 << 8,
   kExecutePrivilege = 1 << 9,
+  kConnectPrivilege = 1 << 10,
+  kTemporaryPrivilege = 1 << 11,
 };
 using PrivilegeMask = uint16_t;
 // In the order of the bits of Privilege.
-inline constexpr std::array<std::string_view, 10> kPrivilegeNames = {
-    "select",     "insert",  "update", "delete", "truncate",
-    "references", "trigger", "usage",  "create", "execute"};
+inline constexpr std::array<std::string_view, 12> kPrivilegeNames = {
+    "select",  "insert", "update", "delete",  "truncate", "references",
+    "trigger", "usage",  "create", "execute", "connect",  "temporary"};
 
 // The grantee that stands for every role.
 inline constexpr std::string_view kPublicRole = "public";
 // The key of OwnedObject::grants for the privileges that the owner lacks. No role has this name.
 inline constexpr const char* kRevokedFromOwner = "";
+
+using Grants = std::map<std::string, PrivilegeMask>;  // By role name. No value is 0.
+// No value is empty. The entry of a dropped column has no effect.
+using ColumnGrants = std::map<ColumnPosition, Grants>;
 
 // What schemas, tables, views and sequences have in common. An ObjectId is also the object's OID.
 struct OwnedObject {
@@ -422,6 +428,7 @@ struct TableDefinition : OwnedObject {
   StorageId truncation_id = 0;     // The storage that the last TRUNCATE created, or 0.
   // DISABLE TRIGGER ALL: a write of this table runs no check or action of these foreign keys.
   std::vector<ObjectId> disabled_key_ids;
+  ColumnGrants column_grants;
   // Not encoded: in the target of a statement, these fail for a new row that its policies reject.
   ExpressionPtr insertion_check;
   ExpressionPtr update_check;
@@ -452,7 +459,7 @@ struct TableDefinition : OwnedObject {
                          parent_id, bound, partition_condition, has_row_security,
                          forces_row_security, policies, replica_identity, identity_index_id,
                          published_actions, truncation_id, erased_column_count, query, is_populated,
-                         AddedIn<6>(disabled_key_ids))
+                         AddedIn<6>(disabled_key_ids), AddedIn<6>(column_grants))
 };
 
 struct NamedColumn {
@@ -486,12 +493,14 @@ struct ViewDefinition : OwnedObject {
   bool has_legacy_nullif = true;  // Format 1 or 2 stored the text.
   bool is_security_barrier = false;
   std::map<ColumnPosition, std::string> column_comments;
+  ColumnGrants column_grants;
 
   // If it is true, `query` has only its dependencies.
   bool IsText() const { return query.tree.empty(); }
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
-  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query, is_security_barrier, AddedIn<5>(column_comments))
+  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query, is_security_barrier, AddedIn<5>(column_comments),
+                         AddedIn<6>(column_grants))
 };
 
 struct SequenceDefinition : OwnedObject {
@@ -555,9 +564,12 @@ struct RoleDefinition {
   std::vector<std::string> parent_roles;  // It inherits their privileges.
   bool can_replicate = false;
   bool can_create_databases = false;
+  std::optional<int32_t> connection_limit;  // Over all coordinators.
+  std::optional<int64_t> valid_until;       // The timestamptz after which its password is refused.
 
   SNAPSHARD_FIELDS(id, name, is_superuser, can_login, password_verifier, parent_roles)
-  SNAPSHARD_ADDED_FIELDS(can_replicate, can_create_databases)
+  SNAPSHARD_ADDED_FIELDS(can_replicate, can_create_databases, AddedIn<6>(connection_limit),
+                         AddedIn<6>(valid_until))
 };
 
 }  // namespace snapshard::sql

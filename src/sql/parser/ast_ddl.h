@@ -175,6 +175,7 @@ struct RefreshMaterializedView {
 struct CreateDatabase {
   std::string name;
   std::string owner;  // Empty for the current role.
+  int64_t connection_limit = -1;
 };
 
 struct DropDatabase {
@@ -301,8 +302,10 @@ struct DefineRole {
   std::optional<bool> can_login;
   std::optional<bool> can_replicate;
   std::optional<bool> can_create_databases;
-  std::optional<std::string> password;  // Empty removes the password.
-  NameList parent_roles;                // IN ROLE.
+  std::optional<std::string> password;      // Empty removes the password.
+  NameList parent_roles;                    // IN ROLE.
+  std::optional<int64_t> connection_limit;  // -1 removes the limit.
+  std::optional<std::string> valid_until;
 };
 
 // ALTER ROLE and ALTER DATABASE with SET or RESET.
@@ -310,6 +313,7 @@ struct AlterSetting {
   std::optional<std::string> role;  // Nothing for all roles, and empty for CURRENT_USER.
   std::string database;             // Empty if the statement names none.
   SetVariable change;
+  std::optional<int64_t> connection_limit;  // ALTER DATABASE with it has no `change`.
 };
 
 struct DropRole {
@@ -319,13 +323,26 @@ struct DropRole {
 
 // GRANT and REVOKE of privileges.
 struct GrantPrivileges {
+  struct ColumnPrivilege {
+    std::string name;  // In lower case. Empty for ALL.
+    NameList columns;
+  };
+  // ALTER DEFAULT PRIVILEGES.
+  struct DefaultScope {
+    NameList owners;         // Empty for the current role.
+    NameList schemas;        // Empty for all.
+    char object_type = 'r';  // As pg_default_acl.defaclobjtype.
+  };
+
   bool is_grant = true;
   ObjectKind kind = ObjectKind::kTable;
   bool is_all_in_schemas = false;  // `objects` names schemas: ALL TABLES IN SCHEMA.
   std::vector<QualifiedName> objects;
-  NameList privileges;  // In lower case. Empty for ALL.
+  NameList privileges;  // In lower case. Empty for ALL, unless there are `column_privileges`.
   NameList grantees;    // "public" for PUBLIC, empty for CURRENT_USER.
-  NameList databases;   // Of GRANT CONNECT, which has no `objects`.
+  NameList databases;   // ON DATABASE, which has no `objects`.
+  std::vector<ColumnPrivilege> column_privileges;
+  std::optional<DefaultScope> default_scope;  // It has no `objects` either.
 };
 
 // GRANT and REVOKE of role membership.
