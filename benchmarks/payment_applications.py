@@ -9,6 +9,7 @@ import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from commands import (
@@ -28,6 +29,8 @@ WORKLOADS = {
     "marketplace": {"order": 80, "payout": 2, "activity": 18},
 }
 ISOLATION_OPTION = r"-c default_transaction_isolation=read\ committed"
+# Several, so that no single pgbench thread limits the rate.
+MAX_PROCESS_COUNT = 8
 
 
 def find_number(pattern: str, report: str) -> float:
@@ -41,9 +44,21 @@ def run_pgbench(url: str, directory: Path, client_count: int, duration_s: int) -
     weights = WORKLOADS[directory.name]
     return run_command(
         POSTGRES_BINARY_DIRECTORY / "pgbench", "-nr", "-M", "prepared", "-c", client_count,
-        "-T", duration_s, *(f"-f{directory / name}.pgbench@{weights[name]}" for name in weights),
-        url,
+        "-T", duration_s, "--random-seed=rand",
+        *(f"-f{directory / name}.pgbench@{weights[name]}" for name in weights), url,
     )  # fmt: skip
+
+
+def run_processes(url: str, directory: Path, client_count: int, duration_s: int) -> list[str]:
+    """Divides the clients among several pgbench processes, and returns their reports."""
+    process_count = min(client_count, MAX_PROCESS_COUNT)
+    counts = [(client_count + index) // process_count for index in range(process_count)]
+    with ThreadPoolExecutor(process_count) as pool:
+        return list(pool.map(lambda count: run_pgbench(url, directory, count, duration_s), counts))
+
+
+def sum_numbers(pattern: str, reports: list[str]) -> float:
+    return sum(find_number(pattern, report) for report in reports)
 
 
 def measure_workload(
@@ -55,35 +70,37 @@ def measure_workload(
     psql = build_psql_command(url)
     run_command(*psql, "-f", directory / "schema.sql")
 
-    start_cpu_s = server.measure_total_cpu_seconds()
-    report = run_pgbench(url, directory, options.clients, options.duration)
-    cpu_s = server.measure_total_cpu_seconds() - start_cpu_s
-    yield "scripts/s", f"{find_number('tps = ([0-9.]+) .without', report):.0f}"
-    script_count = find_number("processed: ([0-9]+)", report)
-    yield "server CPU per script, ms", f"{1e3 * cpu_s / script_count:.2f}"
-    yield "failed scripts", f"{find_number('failed transactions: ([0-9]+)', report):.0f}"
+    all_reports = []
+    for client_count in options.clients or (64, 256):
+        start_cpu_s = server.measure_total_cpu_seconds()
+        reports = run_processes(url, directory, client_count, options.duration)
+        cpu_ms = 1e3 * (server.measure_total_cpu_seconds() - start_cpu_s)
+        case = f"{client_count} clients"
+        script_count = sum_numbers("processed: ([0-9]+)", reports)
+        yield f"{case}, scripts/s", f"{sum_numbers('tps = ([0-9.]+) .without', reports):.0f}"
+        yield f"{case}, server CPU per script, ms", f"{cpu_ms / script_count:.2f}"
+        yield f"{case}, failed", f"{sum_numbers('failed transactions: ([0-9]+)', reports):.0f}"
+        all_reports += reports
 
     serial_report = run_pgbench(url, directory, 1, options.serial_duration)
     statements = re.findall(r"(?m)^ +([0-9.]+) +[0-9]+ +([A-Z].{0,40})", serial_report)
     for index, (latency_ms, sql) in enumerate(statements, 1):
         yield f"one client, ms: {index}. `{sql}`", latency_ms
 
-    payment_count = sum(
-        find_number(" - ([0-9]+) transactions", text) for text in (report, serial_report)
-    )
+    payment_count = sum_numbers(" - ([0-9]+) transactions", [*all_reports, serial_report])
     variable = f"payment_count={payment_count:.0f}"
     if violations := run_command(*psql, "-v", variable, "-f", directory / "check.sql"):
-        raise BenchmarkError(f"{workload} has stored wrong data:\n{violations}\n{report}")
+        raise BenchmarkError(f"{workload} has stored wrong data:\n{violations}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_system_options(parser)
     parser.add_argument("--workload", choices=WORKLOADS, help="the default is both")
+    parser.add_argument("--clients", type=int, action="append", help="the default is 64 and 256")
     add_integer_options(
         parser,
-        ("--clients", 32, "concurrent connections"),
-        ("--duration", 15, "seconds with all clients"),
+        ("--duration", 15, "seconds with each client count"),
         ("--serial-duration", 3, "seconds with one client"),
     )
     options = parser.parse_args()

@@ -10,7 +10,7 @@ from servers import Server, start_postgres, start_snapshard
 
 def start_server(system: str, port: int) -> contextlib.AbstractContextManager[Server]:
     if system == "postgres":
-        return start_postgres(port, 2, {"shared_buffers": "1GB", "max_connections": "300"})
+        return start_postgres(port, 2, {"shared_buffers": "1GB", "max_connections": "1100"})
     return start_snapshard(Path(system), "--port", port, "--groups", 4, "--coordinators", 1)
 
 
