@@ -92,6 +92,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than one login per second fails."}
+      - alert: SnapshardAuditLogFailures
+        expr: increase(snapshard_coordinator_audit_write_failures_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A coordinator cannot write its audit log."}
       - alert: SnapshardArchiveLag
         expr: max by (group) (snapshard_archive_lag_seconds) > 30
         for: 30s

@@ -2,9 +2,11 @@
 
 #include "cli/archive_settings.h"
 #include "cli/node_role.h"
+#include "cluster/files.h"
 #include "cluster/machine_share.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
+#include "coordinator/session/host/audit_log.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
 #include "crypto/crypto.h"
@@ -13,6 +15,8 @@
 
 namespace snapshard::cli {
 namespace {
+
+constexpr const char* kDefaultAuditEvents = "failed_login, ddl, role, read, write";
 
 static_assert(cluster::kMaxCoordinatorCount <= SessionServerOptions::kMaxCoordinatorCount);
 static_assert(cluster::kMaxEventLoopCount <= SessionServerOptions::kMaxLoopCount);
@@ -85,8 +89,10 @@ struct CoordinatorLoop {
 
 class CoordinatorRole final : public Role {
  public:
-  CoordinatorRole(NodeId node_id, uint16_t loop_count)
-      : node_id_(node_id), session_group_(loop_count) {}
+  CoordinatorRole(NodeId node_id, uint16_t loop_count, const Path& log_directory)
+      : node_id_(node_id),
+        audit_log_(log_directory, node_id.GetName()),
+        session_group_(loop_count) {}
 
   Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
     cluster::ReserveDescriptorTable();
@@ -104,6 +110,7 @@ class CoordinatorRole final : public Role {
         return login_policy_;
       };
       options.loop_index = loops_.size();
+      options.audit_log = &audit_log_;
       options.max_session_count = ChooseMaxSessionCount(
           *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);
       const ProcessIdentity identity{options.loop_index, process_incarnation, shared_deltas};
@@ -135,6 +142,10 @@ class CoordinatorRole final : public Role {
 
   Status ApplyConfig(const cluster::Config& config) override {
     ASSIGN_OR_RETURN(LoginPolicy policy, LoadLoginPolicy(config, node_id_));
+    ASSIGN_OR_RETURN(const AuditLog::EventMask events,
+                     AuditLog::ParseEvents(config.audit_events.empty() ? kDefaultAuditEvents
+                                                                       : config.audit_events));
+    audit_log_.SetEvents(events);
     const std::lock_guard lock(mutex_);
     login_policy_ = std::make_shared<const LoginPolicy>(std::move(policy));
     return {};
@@ -172,6 +183,7 @@ class CoordinatorRole final : public Role {
   const NodeId node_id_;
   std::mutex mutex_;  // Guards login_policy_.
   std::shared_ptr<const LoginPolicy> login_policy_;
+  AuditLog audit_log_;
   SessionServerGroup session_group_;
   std::vector<std::unique_ptr<CoordinatorLoop>> loops_;
   std::unique_ptr<archive::ObjectStore> object_store_;
@@ -186,7 +198,10 @@ class CoordinatorRole final : public Role {
 
 Result<std::unique_ptr<Role>> OpenCoordinator(const SharedConfig& config,
                                               const std::vector<std::unique_ptr<NodeLoop>>& loops) {
-  auto role = std::make_unique<CoordinatorRole>(loops.front()->environment.node_id, loops.size());
+  const Path log_directory = config.Get()->ResolvePath(config.Get()->log_directory);
+  RETURN_IF_ERROR(cluster::CreatePrivateDirectories(log_directory));
+  auto role = std::make_unique<CoordinatorRole>(loops.front()->environment.node_id, loops.size(),
+                                                log_directory);
   RETURN_IF_ERROR(role->Open(config, loops));
   return role;
 }

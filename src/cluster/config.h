@@ -74,10 +74,15 @@ struct Config {
   uint32_t voter_removal_delay_s = 30;
   uint32_t replacement_delay_s = 600;  // 0 disables automatic replacements.
   uint32_t slow_statement_ms = 1000;
+  std::string audit_events;           // Empty selects the default.
+  std::string client_ca_file;         // Empty if clients present no certificates.
+  std::string client_authentication;  // Empty for "password".
+  uint32_t login_delay_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 
   std::string archive_location;  // Empty if the cluster has no continuous backup.
   std::string archive_credentials_file;
+  std::string archive_key_file;  // Empty if the archive is not encrypted.
   std::string archive_region;
   uint32_t archive_interval_ms = 500;
   uint32_t archive_backup_interval_s = 86'400;

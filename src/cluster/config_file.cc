@@ -44,6 +44,7 @@ void VisitSettings(auto& config, auto visit) {
   visit("spill_limit_mb", config.spill_limit_mb, 0, 1 << 30);
   visit("second_standby_wait_ms", config.second_standby_wait_ms, 0, 1000);
   visit("slow_statement_ms", config.slow_statement_ms, 0, kMaxDurationMs);
+  visit("audit_events", config.audit_events);
   visit("drain_timeout_ms", config.drain_timeout_ms, 0, kMaxDurationMs);
   visit("archive_location", config.archive_location);
   visit("archive_credentials_file", config.archive_credentials_file);

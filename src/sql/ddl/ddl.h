@@ -50,6 +50,8 @@ struct DdlContext {
   // `loop`. 0 is never.
   uint32_t min_parallel_row_count = 0;
   EventLoop* loop = nullptr;
+  // Precedes the query of CREATE TABLE AS or of a materialized view. It may be null.
+  std::function<void(const Catalog&, const TableAccessSet&)> record_query;
 };
 
 struct DdlResult {

@@ -191,6 +191,7 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
   std::shared_ptr<const ExecutablePlan> plan;
   if (work.is_user_query) {
     CO_RETURN_IF_ERROR(co_await transaction.RunComputation(PlanOffLoop(work, plan)));
+    if (context.record_query) context.record_query(*work.catalog, GetTableAccesses(*plan));
   } else {
     CO_ASSIGN_OR_RETURN(plan, PlanStatement(std::move(work.statement), *work.catalog));
   }

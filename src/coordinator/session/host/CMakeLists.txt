@@ -1,1 +1,1 @@
-snapshard_add_library(session_host changelog rpc session_cache session_variables)
+snapshard_add_library(session_host changelog rpc session_cache session_variables external::boost_json)

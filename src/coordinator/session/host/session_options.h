@@ -13,6 +13,8 @@
 
 namespace snapshard {
 
+class AuditLog;
+
 // A row of the view snapshard_nodes.
 struct NodeDescription {
   NodeId node_id;
@@ -45,6 +47,7 @@ struct SessionServerOptions {
   Function<std::shared_ptr<const LoginPolicy>() const> get_login_policy = [] {
     return std::make_shared<const LoginPolicy>();
   };
+  AuditLog* audit_log = nullptr;  // Null if there is none. It outlives the server.
   // See SerialClientDetector. Off for simulated loops, whose clock stands still while they poll.
   bool allows_busy_polling = false;
   // The initial log_min_duration_statement. Zero turns the log off.

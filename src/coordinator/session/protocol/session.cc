@@ -5,6 +5,7 @@
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/routine/routine_call.h"
+#include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/system_views.h"
@@ -330,6 +331,7 @@ Task<bool> Session::RecoverFromError(Status error) {
       co_return true;
     }
   }
+  AuditDenial(state_, reported_error);
   is_rewound_ = false;  // A retry can fail before its first statement.
   state_.block.HandleError();
   // A transaction with an unknown outcome may keep its locks.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/variable_access.h"
 #include "crypto/crypto.h"
 #include "runtime/computation_scheduler.h"
@@ -195,6 +196,7 @@ class Startup {
     if (identity.database.empty()) identity.database = identity.user;
     if (identity.user.empty() ||
         std::max(identity.user.size(), identity.database.size()) > sql::kMaxNameSize) {
+      identity.user.clear();  // It would enlarge the audit log.
       return MakeError(sql_state::kInvalidAuthorizationSpecification,
                        "the user and database names must have 1 to {} bytes", sql::kMaxNameSize);
     }
@@ -332,7 +334,10 @@ class Startup {
 
 Task<Status> RunStartup(SessionState& session, Function<Status()> admit_session) {
   Startup startup(session);
-  co_return co_await startup.Run(admit_session);
+  const Status status = co_await startup.Run(admit_session);
+  // A cancel request has no user.
+  if (!session.identity.user.empty()) AuditLogin(session, status);
+  co_return status;
 }
 
 }  // namespace snapshard

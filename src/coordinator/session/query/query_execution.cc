@@ -6,6 +6,7 @@
 #include "coordinator/session/query/plan_variants.h"
 #include "coordinator/session/query/restartable_execution.h"
 #include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/routines.h"
@@ -500,6 +501,10 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   if (!plan.scanned_tables.empty() && (plan.plan->depends_on_statistics ||
                                        options.is_explained_only || options.collects_statistics)) {
     CO_ASSIGN_OR_RETURN(variant, co_await ChoosePlanVariant(session, prepared, options.parameters));
+  }
+  if (plan.has_audited_access && !options.is_explained_only) [[unlikely]] {
+    AuditTableAccesses(session, *prepared.statement, *GetPlanningCatalog(session, prepared),
+                       sql::GetTableAccesses(*plan.plan));
   }
   for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
   for (const ObjectId id : plan.expanded_routine_ids) session.block.RecordDefinitionUse(id);

@@ -2,6 +2,7 @@
 
 #include "coordinator/session/replication/change_decoder.h"
 #include "coordinator/session/replication/slot_access.h"
+#include "coordinator/session/state/audit_records.h"
 #include "pgwire/message_writer.h"
 #include "runtime/bounded_channel.h"
 #include "runtime/concurrent_tasks.h"
@@ -347,6 +348,10 @@ class ChangeStream {
 Task<Status> StreamChanges(SessionState& session, const sql::Catalog& catalog,
                            changelog::OwnedSlot& slot, const ReplicationCommand& command) {
   CO_ASSIGN_OR_RETURN(const StreamOptions options, ParseStreamOptions(command, catalog));
+  for (const auto* table : catalog.List<sql::TableDefinition>()) {
+    if (FindStreamRoute(options.filter, catalog, *table).target != nullptr)
+      AuditStreamedTable(session, catalog, table->id);
+  }
   session.StopStatementTimeout();
   ChangeStream stream(session, slot, options,
                       std::max(command.start_lsn, slot.GetSlot().confirmed.lsn));

@@ -4,6 +4,7 @@
 
 #include "common/query_memory.h"
 #include "coordinator/session/cache/program_hosting.h"
+#include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
 #include "sql/catalog/routine_calls.h"
@@ -557,6 +558,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
     co_return MakeConcurrentSchemaChangeError();
   // The validation of the enclosing statement covers the error.
   if (!block_.IsSnapshotShared()) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
+  AuditDenial(session_, status.GetError());
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
   ConfigureLockWaits(session_);  // The rollback has restored lock_timeout.
   co_return std::optional(session_.RevealRowDetail(status.GetError()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/session/host/audit_log.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/executor/triggers.h"
 
@@ -18,6 +19,14 @@ Task<Status> DecodeCatalog(CatalogCache* cache, std::shared_ptr<const sql::Catal
                            std::shared_ptr<const CatalogImage> image) {
   CO_ASSIGN_OR_RETURN(*catalog, co_await cache->LoadCatalog(std::move(image)));
   co_return Status();
+}
+
+void AuditCommit(SessionHost& host, TransactionId id, const Status& outcome) {
+  AuditLog* log = host.GetOptions().audit_log;
+  if (log == nullptr || !log->IsEnabled(AuditEvent::kCommit)) return;
+  const SqlState code = outcome.IsOk() ? sql_state::kSuccessfulCompletion : outcome.GetError().code;
+  log->WriteRecord(AuditEvent::kCommit, host.GetLoop().GetWallTime(),
+                   {{{"transaction_id", static_cast<int64_t>(id)}, {"sqlstate", code.GetText()}}});
 }
 
 }  // namespace
@@ -379,6 +388,7 @@ Task<Status> TransactionBlock::Commit() {
     is_committing_ = true;
     Status status = co_await transaction_->Commit();
     is_committing_ = false;
+    if (has_run_ddl_) AuditCommit(host_, transaction_->GetId(), status);
     if (status.HasCode(sql_state::kTransactionResolutionUnknown) &&
         !effects_.channel_commands.GetCommands().empty())
       apply_channel_commands_(/*is_outcome_known=*/false);

@@ -1,8 +1,11 @@
 #include "coordinator/session/statement/utility_statements.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/scoped_value.h"
 #include "coordinator/session/copy/copy_statement.h"
 #include "coordinator/session/query/plan_variants.h"
+#include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/snapshot_sharing.h"
@@ -332,6 +335,16 @@ class UtilityRunner {
   }
 
   Task<Status> Run(const ast::Ddl& statement) {
+    // An interrupt can destroy this task after a step of an online build has committed.
+    Status status = MakeError(sql_state::kQueryCanceled, "the statement was interrupted");
+    const absl::Cleanup audit = [&, parsed = portal_.prepared->statement] {
+      AuditDdl(session_, *parsed, statement.command_tag, status);
+    };
+    status = co_await RunDdl(statement);
+    co_return Status(status);  // `audit` reads it afterwards, so it must not be moved.
+  }
+
+  Task<Status> RunDdl(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
     const bool is_strict = session_.GetAccessContext().is_strict;
     if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node))
@@ -364,7 +377,9 @@ class UtilityRunner {
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              portal_.prepared->statement->GetVariableNames(),
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop())),
-             session_.variables.GetValues().min_parallel_row_count, &session_.host.GetLoop()}));
+             session_.variables.GetValues().min_parallel_row_count, &session_.host.GetLoop(),
+             std::bind_front(AuditTableAccesses, std::ref(session_),
+                             std::cref(*portal_.prepared->statement))}));
     // An online build has its own transactions, which have ended.
     if (is_only_statement) CO_RETURN_IF_ERROR(co_await WaitForLockReleases());
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
