@@ -320,3 +320,14 @@ Model-run, by a tester that did not write the changes.
 | `TurnPacerTest` and `PollingPolicyTest` | Merged into `PacingPolicyTest` | Model-run: as strict on the policies, by reading. One assertion is gone: that `CountRunnableThreads()` can read `/proc/loadavg` |
 | `AdmissionControlTest`, `primary_placement_test.cc` | The limit of running statements is gone; a type was renamed | Model-run: as strict for what remains, by reading. The work on slow hosts changed nothing in `tests/faults` or `tests/regressions` |
 | `PrimaryMoveTest.SeverePausesMoveAPrimaryWithinSeconds` | The interruptions of the pauses were shortened from 400 to 250 ms | Model-run: weaker than its first form. [Since restored](settled-placement.md#interrupted-pauses) |
+
+## The grid's veto
+
+Model-run, by a tester that did not write b3f98441.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `GridNeedsFrequentFastTransactionsOfClientsWithPauses` | Each case also asserts the veto, and five cases are new. One with a batch job of a hundredth of the requests replaces those of a tenth and a fifth | Model-run: stricter, by reading. The case of extreme think times is gone with the mean that could overflow. The run takes 900 ms in place of 1 s, to end at a time of the new grid |
+| `ResponseTimeIsNoThinkTime` | It awaits the veto, where it asserted for 1 s that the grid stayed off | Model-run: as strict, by reading. If a response time counted as a pause, no client would become latency-bound, and the test ends no transaction, so no veto would come. That a veto ends the grid is asserted only on the policy, without sockets |
+| `OneLongPauseDoesNotHideALatencyBoundClient`, `GridHintCrossesOneTrunkAndThenExpires`, `CarriesTheWritersGridDeadlines` | They also assert the veto | Model-run: stricter, by reading |
+| `HolderOfAHotRowSuspendsTheTurnGrid` | The clock advances by 3 ms in place of 2 | Model-run: slightly weaker, by reading. The old step ended exactly at the polling deadline, so polling that lasted up to 1 ms too long passed this test. The deadline has since become 3 ms too |

@@ -187,7 +187,7 @@ TEST_F(PacingPolicyTest, TurnsEndTheirSleepAtTheNextGridTime) {
 
 TEST_F(PacingPolicyTest, HolderOfAHotRowSuspendsTheTurnGrid) {
   RunClients({{40ms, 4}});
-  policy.RequestPolling(now + 2ms, now);
+  policy.RequestPolling(now + 3ms, now);
   EXPECT_EQ(GetSleepAfterTurn(0us), 0us);
   now += 3ms;
   EXPECT_EQ(GetSleepAfterTurn(0us), kTurnPeriod);
