@@ -139,6 +139,7 @@ void EpollEventLoop::Run() {
     WaitForWork(end_time);
     const TimePoint start_time = turn_start_time_ = GetTime();
     HandleSocketEvents();
+    HandleDeferredInputs();
     PollInputs();
     RunPostedCallbacks();
     RunExpiredTimers();
@@ -216,6 +217,14 @@ void EpollEventLoop::HandleSocketEvents() {
     pacing_policy_.RecordSocketEvent(socket->pacing_state_);
     const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
+  }
+}
+
+void EpollEventLoop::HandleDeferredInputs() {
+  while (!deferred_inputs_.empty()) {
+    DeferredInput& input = deferred_inputs_.front();
+    deferred_inputs_.pop_front();
+    input.HandleDeferredInput();
   }
 }
 

@@ -77,8 +77,20 @@ class PolledInput : public boost::intrusive::list_base_hook<
   ~PolledInput() = default;
 };
 
-// A turn is one epoll_wait(), then socket events, polled inputs, posted callbacks, timers and
-// scheduled calls.
+// Input that has been read from a socket, and is handled after the turn's other socket events.
+class DeferredInput : public boost::intrusive::list_base_hook<
+                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                          boost::intrusive::tag<DeferredInput>> {
+ public:
+  // May destroy any input.
+  virtual void HandleDeferredInput() = 0;
+
+ protected:
+  ~DeferredInput() = default;
+};
+
+// A turn is one epoll_wait(), then socket events, deferred inputs, polled inputs, posted callbacks,
+// timers and scheduled calls.
 class EpollEventLoop final : public SystemEventLoop {
  public:
   explicit EpollEventLoop(const EventLoopOptions& options);
@@ -107,6 +119,8 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) override;
 
   void AddPolledInput(PolledInput& input) { polled_inputs_.push_back(input); }
+  // Requires: a socket event is being handled.
+  void DeferInput(DeferredInput& input) { deferred_inputs_.push_back(input); }
   TimePoint GetTurnStartTime() const { return turn_start_time_; }
   bool DefersAcknowledgements() const { return defers_acknowledgements_; }
   // All streams share these, so that an idle connection holds no input memory.
@@ -153,6 +167,7 @@ class EpollEventLoop final : public SystemEventLoop {
   bool PollForWork(TimePoint start_time);
   void PollSockets(bool may_sleep);
   void HandleSocketEvents();
+  void HandleDeferredInputs();
   void PollInputs();
   void RunPostedCallbacks();
   void RunExpiredTimers();
@@ -175,6 +190,9 @@ class EpollEventLoop final : public SystemEventLoop {
       unregistered_sockets_;
   LoopTimer registration_timer_{*this, [this] { RetryRegistrations(); }};
   std::deque<Function<void()>> running_callbacks_;
+  boost::intrusive::list<DeferredInput, boost::intrusive::base_hook<DeferredInput::list_base_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      deferred_inputs_;
   PolledInputList polled_inputs_;
   PacingPolicy pacing_policy_;
   TimePoint turn_start_time_;

@@ -22,6 +22,10 @@ namespace {
 // much, however long the queue is.
 constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
 
+// Ciphertext up to this size is decrypted after the turn's other reads. The kernel's code and
+// OpenSSL's would otherwise evict each other from the instruction cache for every socket.
+constexpr size_t kMaxDeferredInputSize = 512;
+
 constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(5);
 
 void ConfigureSocket(int socket) {
@@ -49,6 +53,7 @@ bool IsPeerUnresponsive(int socket) {
 class TcpStream final : public ByteStream,
                         private ScheduledCall,
                         private WatchedSocket,
+                        private DeferredInput,
                         private HandshakeWorker::Waiter {
  public:
   explicit TcpStream(EpollEventLoop& loop)
@@ -117,6 +122,7 @@ class TcpStream final : public ByteStream,
 
   void SetInputPaused(bool is_paused) override {
     is_input_paused_ = is_paused;
+    if (!is_paused && !deferred_ciphertext_.empty()) Post([this] { HandleDeferredInput(); });
     WatchInput();
   }
 
@@ -199,6 +205,7 @@ class TcpStream final : public ByteStream,
 
   // Reads once per turn, so that a fast sender cannot starve the other streams.
   void ReadInput() {
+    if (!deferred_ciphertext_.empty()) return HandleDeferredInput();
     const std::optional<std::string_view> bytes = reader_.Read(GetSocket(), loop_.GetReadBuffer());
     if (!bytes) return errno == EAGAIN ? void() : Close(errno);
     const std::string_view input = *bytes;
@@ -207,9 +214,21 @@ class TcpStream final : public ByteStream,
       loop_.GetPacingPolicy().RecordClientRequest(GetPacingState(), loop_.GetTurnStartTime());
     if (!tls_) return DeliverInput(input, {});
     if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
+    if (input.size() > kMaxDeferredInputSize) return DecryptInput(input);
+    deferred_ciphertext_ = input;
+    loop_.DeferInput(*this);
+  }
+
+  // Another stream's handler may have paused or closed this one since the read.
+  void HandleDeferredInput() override {
+    if (IsReading() && !deferred_ciphertext_.empty()) DecryptInput(deferred_ciphertext_);
+  }
+
+  void DecryptInput(std::string_view ciphertext) {
     std::string& plaintext = loop_.GetDecryptionBuffer();
     plaintext.clear();
-    const Status status = tls_->Decrypt(input, plaintext);
+    const Status status = tls_->Decrypt(ciphertext, plaintext);
+    deferred_ciphertext_.clear();
     ScheduleOutput();
     DeliverInput(plaintext, status);
   }
@@ -244,9 +263,10 @@ class TcpStream final : public ByteStream,
 
   // Closes the stream afterwards unless `status` is OK.
   void DeliverInput(std::string_view input, const Status& status) {
+    if (status.IsOk()) return input.empty() ? void() : handler_->HandleInput(input);
     const Lifetime::Token token = lifetime_.GetToken();
     if (!input.empty()) handler_->HandleInput(input);
-    if (!token.IsAlive() || status.IsOk()) return;
+    if (!token.IsAlive()) return;
     SendOutput();  // The TLS alert.
     Close(status.GetError().message);
   }
@@ -281,11 +301,14 @@ class TcpStream final : public ByteStream,
     }
   }
 
-  void EncryptOutput() {
-    if (!unencrypted_output_.empty() && !is_handshake_on_worker_ &&
-        tls_->Encrypt(unencrypted_output_)) {
-      ClearBuffer(unencrypted_output_);
+  // Returns false if nothing was encrypted.
+  bool EncryptOutput() {
+    if (unencrypted_output_.empty() || is_handshake_on_worker_ ||
+        !tls_->Encrypt(unencrypted_output_)) {
+      return false;
     }
+    ClearBuffer(unencrypted_output_);
+    return true;
   }
 
   // Returns an error number, or 0 also if the socket is full.
@@ -303,6 +326,8 @@ class TcpStream final : public ByteStream,
   // Writes the output of the turn.
   void Run() override {
     if (state_ != State::kOpen) return;
+    // All encryptions of a turn precede its sends, as its reads precede the decryptions.
+    if (EncryptOutput()) return loop_.Schedule(TurnPhase::kOutput, *this);
     if (!std::exchange(is_delivery_check_pending_, true))
       delivery_timer_->Start(kDeliveryCheckInterval);
     if (is_client_) PacingPolicy::RecordClientReply(GetPacingState(), loop_.GetTime());
@@ -367,6 +392,7 @@ class TcpStream final : public ByteStream,
   std::string peer_address_;
   Status close_reason_;  // Set from the close until the handler has been told.
   SocketReader reader_;
+  std::string deferred_ciphertext_;
   std::string output_;
   size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
   std::string unencrypted_output_;

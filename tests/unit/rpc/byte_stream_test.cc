@@ -63,6 +63,64 @@ TEST_F(ByteStreamTest, PausedInputQueuesOutputUntilItResumes) {
   }
 }
 
+// Both ends receive a record in one turn, and the handler that runs first acts on the other end.
+class SameTurnInputTest : public ByteStreamTest {
+ protected:
+  struct Handler final : ByteStreamHandler {
+    void HandleInput(std::string_view bytes) override {
+      input.append(bytes);
+      if (*action) std::exchange(*action, nullptr)(*peer_stream);
+    }
+    void HandleDrain() override {}
+    void HandleClose(const Status& /*reason*/) override {}
+
+    Function<void(std::unique_ptr<ByteStream>&)>* action = nullptr;
+    std::unique_ptr<ByteStream>* peer_stream = nullptr;
+    std::string input;
+  };
+
+  void ExchangeRecords(Function<void(std::unique_ptr<ByteStream>&)> action) {
+    StartTls("key", "key");
+    client->Write("handshake");
+    ASSERT_TRUE(RunUntil([&] { return server_handler.input == "handshake"; }));
+    pending_action = std::move(action);
+    for (Handler& handler : handlers) handler.action = &pending_action;
+    handlers[0].peer_stream = &server;
+    handlers[1].peer_stream = &client;
+    client->SetHandler(handlers[0]);
+    server->SetHandler(handlers[1]);
+    client->Write("first");
+    server->Write("first");
+    ASSERT_TRUE(RunUntil([&] { return !pending_action; }));
+    RunFor(std::chrono::milliseconds(5));
+    EXPECT_EQ(handlers[0].input + handlers[1].input, "first");
+  }
+
+  Function<void(std::unique_ptr<ByteStream>&)> pending_action;
+  std::array<Handler, 2> handlers;
+};
+
+TEST_F(SameTurnInputTest, DestroyedStreamDeliversNothing) {
+  ExchangeRecords([](auto& stream) { stream.reset(); });
+}
+
+TEST_F(SameTurnInputTest, PausedStreamDeliversWhenItResumes) {
+  ExchangeRecords([](auto& stream) { stream->SetInputPaused(true); });
+  client->SetInputPaused(false);
+  server->SetInputPaused(false);
+  EXPECT_TRUE(RunUntil([&] { return handlers[0].input + handlers[1].input == "firstfirst"; }));
+}
+
+TEST_F(SameTurnInputTest, PausedStreamKeepsTheOrderOfItsInput) {
+  ExchangeRecords([](auto& stream) { stream->SetInputPaused(true); });
+  for (ByteStream* stream : {client.get(), server.get()}) {
+    stream->Write(" second");
+    stream->SetInputPaused(false);
+  }
+  EXPECT_TRUE(RunUntil(
+      [&] { return handlers[0].input == "first second" && handlers[1].input == "first second"; }));
+}
+
 TEST_F(ByteStreamTest, DrainFollowsTheThresholdWithoutARefusal) {
   client->Write(std::string(ByteStream::kDrainThreshold, 'x'));
   EXPECT_TRUE(RunUntil([&] { return client_handler.drain_count == 1; }));
