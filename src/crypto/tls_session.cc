@@ -95,7 +95,8 @@ Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) 
                      "TLS: the TLS 1.2 key has reached its usage limit");
   }
   input_ = ciphertext;
-  ERR_clear_error();  // SSL_get_error() requires it.
+  // SSL_get_error() requires an empty queue. Clearing even an empty one calls free() 32 times.
+  if (ERR_peek_error() != 0) ERR_clear_error();
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   size_t size = 0;
   while (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) == 1) {
