@@ -13,7 +13,7 @@ namespace snapshard::datanode {
 namespace {
 
 // A partition that has grown beyond this shrinks when it is nearly empty.
-constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
+constexpr size_t kMaxIdleBucketCount = 128;
 // Bounds the aborts that one abort causes, and the work of a reader that skips the chain's
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
@@ -533,7 +533,7 @@ void LockTable::RemoveLock(const RowLock& lock) {
   auto& partition = partitions_[lock.hash % kPartitionCount];
   partition.erase(partition.find(SearchKey{lock.hash, lock.key}));
   if (partition.bucket_count() > kMaxIdleBucketCount &&
-      partition.size() < partition.bucket_count() / 256) {
+      partition.size() < partition.bucket_count() / 32) {
     partition.rehash(0);
   }
 }

@@ -253,8 +253,9 @@ class LockTable {
 
   Function<void(const LockOwner&)> handle_first_claim_;
 
-  // Partitioned by hash, so that one rehash moves only a small part of millions of locks.
-  static constexpr size_t kPartitionCount = 256;
+  // Partitioned by hash, so that one rehash moves only a small part of millions of locks. With
+  // more partitions, the few hundred locks of ordinary traffic no longer stay in the CPU's cache.
+  static constexpr size_t kPartitionCount = 64;
   std::array<boost::unordered_flat_set<Slot, SlotTraits, SlotTraits>, kPartitionCount> partitions_;
   uint64_t last_chain_position_ = 0;
   uint64_t last_arrival_index_ = 0;
