@@ -136,7 +136,9 @@ SampleRows::Reply RowSampler::BuildReply(const VersionOverlay& overlay) const {
   double kept_weight = 0;
   double credit = 1;
   std::erase_if(blocks, [&](const SampledBlock& block) {
-    if (block.rows.empty() || (credit += kept_share) < 1) return true;
+    if (block.rows.empty()) return true;
+    credit += kept_share;
+    if (credit < 1) return true;
     credit -= 1;
     kept_weight += block.row_weight * static_cast<double>(block.rows.size());
     return false;

@@ -10,7 +10,10 @@ namespace snapshard::sql {
 namespace {
 
 constexpr int kMaxExpansionDepth = 4;  // It also ends a recursion.
-constexpr size_t kMaxExpansionCount = 100;
+constexpr size_t kMaxSetExpansionCount = 100;
+// Whether a scalar call is expanded must depend only on that call, because GROUP BY and DISTINCT
+// compare expressions. A body can repeat an input, so nested calls grow exponentially.
+constexpr size_t kMaxExpandedNodeCount = 1000;
 constexpr size_t kMaxBodySize = size_t{16} << 10;
 
 // Each parameter of a function is a variable under three names.
@@ -86,8 +89,7 @@ std::optional<StatementBinder::FunctionBody> StatementBinder::LoadExpandableBody
   const RoutineDefinition& routine = *call.routine;
   // A view runs with its owner's privileges, but its functions with those of the statement.
   if (!expands_functions_ || access_ != &statement_access_ ||
-      expansion_depth_ == kMaxExpansionDepth ||
-      expanded_routine_ids_.size() == kMaxExpansionCount || routine.language != "sql" ||
+      expansion_depth_ == kMaxExpansionDepth || routine.language != "sql" ||
       routine.is_security_definer || !routine.settings.empty() ||
       routine.body.size() > kMaxBodySize || call.is_ascii_only ||
       call.inputs.size() != routine.ListInputTypeIds().size() ||
@@ -160,9 +162,11 @@ ExpressionPtr StatementBinder::TryExpandScalarCall(const RoutineCall& call) {
   }
   // A plain column would pass its origin, domain and type modifier on to the result.
   if (value->kind == ExpressionKind::kColumn || value->type != call.result.type ||
-      !value->Has(Expression::kUsesColumns) || !sql::CheckDepth(value).IsOk())
+      !value->Has(Expression::kUsesColumns) || value->node_count > kMaxExpandedNodeCount ||
+      !sql::CheckDepth(value).IsOk())
     return nullptr;
-  expanded_routine_ids_.push_back(call.routine->id);
+  if (std::ranges::count(expanded_routine_ids_, call.routine->id) == 0)
+    expanded_routine_ids_.push_back(call.routine->id);
   return value;
 }
 
@@ -175,7 +179,9 @@ Result<std::optional<PlanNode>> StatementBinder::TryExpandSetCall(Scope& scope,
   const std::span<const DataType> results =
       call.result.IsRow() ? std::span(call.result.fields) : std::span(&call.result, 1);
   // The query of a volatile function has a snapshot of its own.
-  if (!routine.returns_set || routine.volatility == Volatility::kVolatile) return std::nullopt;
+  if (!routine.returns_set || routine.volatility == Volatility::kVolatile ||
+      expanded_queries_.size() >= kMaxSetExpansionCount)
+    return std::nullopt;
   const std::optional<FunctionBody> body = LoadExpandableBody(call);
   const std::optional<BindResult> alone = body ? BindBodyAlone(*body) : std::nullopt;
   const auto is_convertible = [&](const ResultColumn& column, const DataType& result) {

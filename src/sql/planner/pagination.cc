@@ -37,7 +37,7 @@ std::optional<std::vector<SortKey>> GetWindowOrder(const Window& window) {
 }
 
 // Makes `node`, a Window, read only its first `count` rows, and with `needs_ties` their peers.
-void AddInputLimit(PlanNode& node, ExpressionPtr count, bool needs_ties) {
+void AddInputLimit(PlanNode& node, const ExpressionPtr& count, bool needs_ties) {
   const Window& window = std::get<Window>(node.operation);
   const auto reads_earlier_rows = [&](bool includes_peers) {
     return std::ranges::all_of(window.calls, [&](const WindowCall& call) {
@@ -177,7 +177,7 @@ void LimitWindowInput(PlanNode& node) {
     const ExpressionPtr offset = MakeBuiltinCall("greatest", {limit.offset, MakeBigint(0)});
     count = MakeBuiltinCall("+", {prevent_overflow(count), prevent_overflow(offset)});
   }
-  AddInputLimit(*input, std::move(count), /*needs_ties=*/sort_key != sort_keys.end());
+  AddInputLimit(*input, count, /*needs_ties=*/sort_key != sort_keys.end());
 }
 
 }  // namespace snapshard::sql

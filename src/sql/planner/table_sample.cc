@@ -14,7 +14,7 @@ TableSample::TableSample(std::vector<SampledBlock> blocks) : blocks_(std::move(b
     for (const std::string& row : block.rows) {
       row_count_ += block.row_weight;
       table_size_bytes_ += block.row_weight * static_cast<double>(row.size());
-      memory_size_bytes_ += sizeof(row) + row.size();
+      memory_size_bytes_ += sizeof(std::string) + row.size();
     }
   }
 }
