@@ -331,3 +331,30 @@ Model-run, by a tester that did not write b3f98441.
 | `ResponseTimeIsNoThinkTime` | It awaits the veto, where it asserted for 1 s that the grid stayed off | Model-run: as strict, by reading. If a response time counted as a pause, no client would become latency-bound, and the test ends no transaction, so no veto would come. That a veto ends the grid is asserted only on the policy, without sockets |
 | `OneLongPauseDoesNotHideALatencyBoundClient`, `GridHintCrossesOneTrunkAndThenExpires`, `CarriesTheWritersGridDeadlines` | They also assert the veto | Model-run: stricter, by reading |
 | `HolderOfAHotRowSuspendsTheTurnGrid` | The clock advances by 3 ms in place of 2 | Model-run: slightly weaker, by reading. The old step ended exactly at the polling deadline, so polling that lasted up to 1 ms too long passed this test. The deadline has since become 3 ms too |
+
+## Two voters
+
+Model-run, by a tester that did not write the [removal of voters](membership-model.md).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FaultInjector::BeginDataLoss()` | In the seeds with a short `voter_removal_delay`, each member that lost data got the current generations | **Weaker, and it hid a loss.** See below |
+| `GenerateReplicationOptions()` | About 60% of the seeds remove voters | As strict: it draws no further random number, and each fault and check is unchanged |
+| "Only a term that was reported to this incarnation counts" | The edit follows the split of its condition | As strict, by reading: it still counts a Hello to any incarnation |
+| "A restarted member waits for the terms of both peers" | The edit follows the new condition | As strict, by reading: one report suffices, as before |
+
+Suppose that C is no voter, and A is replaced. Later B starts with an old disk and an old configuration, and the old A answers first. Its log has two voters, so B awaits nobody else, and they elect a primary without the commits since the replacement.
+That needs no partition, and remains possible after C has returned. Release 0.5.0 awaited C, which knew A's successor. [A script](bugs/replication/replaced_voter_returns_beside_old_machine.md) shows it on real processes.
+
+No rule within the group can help: B and the old A have exactly the states of an ordinary restart beside an absent C.
+
+| Option | Verdict |
+|---|---|
+| A member with an old or empty disk awaits both peers | Rejected: it stops the group beside a dead host, and an image from just before the replacement does not look old |
+| The replacement raises the term by a large step, so that the second group always loses | Rejected: commits of the second group would then be lost instead |
+| B saves the generations outside its data directory | Rejected: the image of a whole machine is old in both places |
+| Other groups confirm the generations | Rejected for the managers: with three hosts, the machines of A and B hold two members of every group, all equally old |
+| **The agent starts a data member only after the managers have confirmed its generations** | Chosen. A data group serves nothing without the managers, so the wait costs no availability |
+
+The managers' own case stays a known issue. It needs a command, because the managers cannot replace one of their two voters. The simulation now gives a member the generations only while a replaced machine of its group runs
+with two voters in its log, which is the agent's rule. In all other cases the peers must tell it, as at 0.5.0.

@@ -43,11 +43,20 @@ On loopback addresses, with the two delays cut to a few seconds:
 The recorder and its checks were written with the feature, so they are no independent history. Two earlier runs of it stalled before their checks, by faults of the script: a new host had only the bootstrap file after all
 three managers had moved, which the manual now covers, and a returned host took members that the script expected elsewhere. Nothing ran on the reference layout.
 
+## A drain
+
+A group has three member indexes, so the first version fenced the old member before the new one had any data. A planned move thus left two copies for a whole transfer: 4.3 hours for 2 TB at the default rate.
+
+| Option | Verdict |
+|---|---|
+| A fourth member, as a learner | Rejected: every array of the protocol has three members |
+| The successor starts from a copy of the old member's directory | Rejected: the peers keep no log for a member that is current, so it would need a whole checkpoint anyway |
+| **The next host's agent downloads checkpoints from the primary first** | Chosen. The successor resumes that download by fingerprints. The protocol is unchanged |
+
+The group still has two current copies while the successor fetches the changed files and catches up, as during a restart. If compactions rewrite the store as fast as it is copied, that takes as long as the last download.
+
 ## Not built
 
-- **A drain with three copies throughout.** A group has three member indexes, so the old member is fenced before the new one has its data. The cheapest fix needs no fourth voter: the target's agent downloads a checkpoint into
-  `transfers/from-N` of the future directory while the old member still runs, and the managers raise the generation only then. A download resumes by fingerprints, so the new member fetches only the files that have changed.
-  It needs `Service::kCheckpoint` to accept a client that is no peer.
 - **A power loss with one dead machine and no command.** Two restarted members cannot exclude that the third had a commit with one of them, whose disk is old. A data group could resume if its better log reaches the write position that the
   managers record, and take a term above the registered one. The managers have no such record, so they need the operator or five members.
 - **Recovery after the loss of a majority**, when the survivor lags. It would replay the archive onto the survivor, list the transactions that the managers have committed beyond that, and skip a range of IDs.

@@ -71,7 +71,8 @@ BaseBackupWriter::BaseBackupWriter(NodeEnvironment& environment, ReplicatedLog& 
       uploader_(uploader),
       archive_(archive),
       options_(std::move(options)),
-      checkpoint_directory_(replication::Seeding::GetRootDirectory(environment) / "base-backup"),
+      checkpoint_directory_(replication::Seeding::GetRootDirectory(environment.data_directory) /
+                            "base-backup"),
       sampler_([this] {
         const bool is_reporting =
             manager_state_ != nullptr && log_.GetState() == MemberState::kPrimary;

@@ -73,7 +73,10 @@ class AdministrationServer::CommandLink final : private LinkHandler {
   void HandleRequest(const cluster::HostReport& report) {
     if (!server_.membership_server_)
       return SendReply(MakeError(sql_state::kWrongObjectType, "it is no manager"));
-    SendReply(Encode(server_.membership_server_->HandleReport(report)));
+    auto send_reply = lifetime_.Guard(
+        [this, report] { SendReply(Encode(server_.membership_server_->HandleReport(report))); });
+    if (!report.needs_current_membership || !IsManagerPrimary()) return send_reply();
+    server_.manager_->CallAfterCommit(std::move(send_reply));
   }
 
   void HandleRequest(const cluster::HostStateRequest& request) {

@@ -360,8 +360,12 @@ Status ReplaceHost(const ClusterOptions& options) {
   RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
   RETURN_IF_ERROR(CheckPorts(new_config, members));
   RETURN_IF_ERROR(PublishConfig(new_config, members, options.target_host));
-  RETURN_IF_ERROR(StartNodes(new_config, members));
-  fmt::print("The {} members of {} run on {}\n", members.size(), options.target_host, host);
+  // The agent starts a data member once the managers have logged its generation.
+  std::vector<NodeId> started_members = members;
+  if (HasSavedMembership(new_config))
+    std::erase_if(started_members, [](NodeId member) { return member.role == NodeRole::kData; });
+  RETURN_IF_ERROR(StartNodes(new_config, started_members));
+  fmt::print("The {} members of {} have moved to {}\n", members.size(), options.target_host, host);
   return {};
 }
 

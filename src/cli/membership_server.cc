@@ -91,11 +91,12 @@ cluster::HostReply MembershipServer::HandleReport(const cluster::HostReport& rep
     if (node_id.role == NodeRole::kData && HasGroupFormed(node_id))
       reply.seedable_members.push_back(node_id);
   }
+  reply.prefetch = planner_->FindPrefetch(report.host);
   for (const cluster::MemberReport& directory : report.members) {
     const auto node = config_.nodes.find(directory.node_id);
     if (node != config_.nodes.end() && node->first.role != NodeRole::kCoordinator &&
         directory.generation < node->second.generation &&
-        planner_->IsGroupHealthy(directory.node_id)) {
+        planner_->IsDirectoryObsolete(directory.node_id, report.host)) {
       reply.obsolete_directories.push_back(directory.node_id);
     }
   }
@@ -110,9 +111,10 @@ std::vector<std::string> MembershipServer::ListPendingWork(const std::string& ho
       continue;
     if (node.host == host) {
       const Result<std::string> target = planner_->ChooseHost(node_id);
-      pending_work.push_back(target.IsOk() ? fmt::format("{} is about to move", node_id.GetName())
-                                           : fmt::format("{} waits, because {}", node_id.GetName(),
-                                                         target.GetStatus().GetError().message));
+      pending_work.push_back(target.IsOk()
+                                 ? fmt::format("{} is moving to {}", node_id.GetName(), *target)
+                                 : fmt::format("{} waits, because {}", node_id.GetName(),
+                                               target.GetStatus().GetError().message));
     } else if (node.generation >= cluster::kAutomaticGenerationStep &&
                !planner_->IsHealthy(node_id)) {
       pending_work.push_back(fmt::format("{} is not current on {}", node_id.GetName(), node.host));

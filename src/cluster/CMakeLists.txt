@@ -1,1 +1,1 @@
-snapshard_add_library(cluster rpc txn external::absl external::boost_json)
+snapshard_add_library(cluster replication rpc storage txn external::absl external::boost_json)

@@ -17,6 +17,7 @@
 #include "cluster/node_status.h"
 #include "cluster/placement.h"
 #include "cluster/process.h"
+#include "cluster/store_prefetcher.h"
 #include "cluster/zones.h"
 #include "common/logging.h"
 #include "files/system_file_system.h"
@@ -71,14 +72,17 @@ class HostAgent {
     return CreatePrivateDirectories(config_.ResolvePath(config_.log_directory));
   }
 
-  // No step depends on the success of another one, so the nodes also run without the managers.
+  // A failed step does not prevent the next one, so the nodes also run without the managers.
   [[noreturn]] void Run() {
     while (true) {
       while (waitpid(-1, nullptr, WNOHANG) > 0) {
       }
       LogChange("read the configuration", ReadConfig());
       reply_ = {};
-      LogChange("report to the managers", ExchangeReport());
+      const Status report_status = ExchangeReport();
+      needs_confirmation_ = !report_status.HasCode(sql_state::kFeatureNotSupported);
+      LogChange("report to the managers", report_status);
+      LogChange("prefetch a store", UpdatePrefetch());
       LogChange("reload the nodes", ReloadNodes());
       for (const NodeId node_id : config_.GetNodes())
         LogChange("update " + node_id.GetName(), UpdateNode(node_id));
@@ -111,6 +115,12 @@ class HostAgent {
     }
     status_ = RunUntilDone(client_.GetLoop(),
                            QueryStatus(client_.GetLoop(), config_, config_.GetNodesOfHost(host_)));
+    if (prefetcher_) report.prefetch = prefetcher_->GetProgress();
+    stopped_members_ = config_.GetNodesOfHost(host_);
+    std::erase_if(stopped_members_, [this](NodeId node_id) {
+      return node_id.role != NodeRole::kData || FindNodeProcess(config_, node_id);
+    });
+    report.needs_current_membership = !stopped_members_.empty();
     for (const NodeId node_id : config_.GetNodes()) {
       if (node_id.role == NodeRole::kCoordinator) continue;
       if (const std::optional<uint32_t> generation = FindDirectoryGeneration(config_, node_id))
@@ -167,6 +177,29 @@ class HostAgent {
     return {};
   }
 
+  Status UpdatePrefetch() {
+    const bool is_assigned = reply_.prefetch && config_.nodes.contains(reply_.prefetch->member);
+    if (prefetcher_) {
+      const NodeId member = prefetcher_->GetProgress().member;
+      if (!config_.nodes.contains(member) || IsLocal(member) ||
+          (reply_.is_from_primary && (!is_assigned || reply_.prefetch->member != member)))
+        prefetcher_.reset();
+    }
+    const auto awaits_installation = [this](NodeId member) {
+      return StorePrefetcher::HasDownload(config_, member) &&
+             !FindDirectoryGeneration(config_, member);
+    };
+    if (!reply_.is_from_primary ||
+        std::ranges::any_of(config_.GetNodesOfHost(host_), awaits_installation))
+      return {};
+    if (!prefetcher_ &&
+        (!is_assigned || !StorePrefetcher::HasDownload(config_, reply_.prefetch->member)))
+      RETURN_IF_ERROR(StorePrefetcher::RemoveDownloads(config_));
+    if (!is_assigned) return {};
+    if (!prefetcher_) prefetcher_.emplace(client_.GetLoop(), config_, reply_.prefetch->member);
+    return prefetcher_->Poll(reply_.prefetch->source_index);
+  }
+
   Status UpdateNode(NodeId node_id) {
     const bool is_member = node_id.role != NodeRole::kCoordinator;
     const uint32_t generation = config_.nodes.at(node_id).generation;
@@ -181,10 +214,24 @@ class HostAgent {
     }
     // A member of a new group must wait for `cluster prepare`.
     if (is_member && !stored_generation && !IsSeedable(node_id)) return {};
+    if (node_id.role == NodeRole::kData && !AreGenerationsConfirmed(node_id)) return {};
     if (Clock::now() < restart_times_[node_id]) return {};
     restart_times_[node_id] = Clock::now() + kRestartDelay;
+    if (!stored_generation && StorePrefetcher::HasDownload(config_, node_id))
+      RETURN_IF_ERROR(StorePrefetcher::InstallDownload(config_, node_id));
     LogInfo("starting {}", node_id.GetName());
     return StartNodeProcess(config_, node_id).GetStatus();
+  }
+
+  // Whether the manager primary has shown, since `member` stopped, that it has logged the
+  // generations with which the member would start. An old disk cannot tell that a peer has been
+  // replaced.
+  bool AreGenerationsConfirmed(NodeId member) const {
+    if (!needs_confirmation_) return true;
+    const auto logged = logged_.nodes.find(member);
+    return reply_.is_from_primary && Contains(stopped_members_, member) &&
+           logged != logged_.nodes.end() &&
+           logged->second.generation == config_.nodes.at(member).generation;
   }
 
   // The managers may need this one to answer, and only they can have supplied a saved membership.
@@ -221,12 +268,15 @@ class HostAgent {
   uint64_t logged_revision_ = 0;
   // Of this round. The reply is empty if the managers have not answered.
   ClusterStatus status_;
+  std::vector<NodeId> stopped_members_;  // Of data groups, before the report.
   HostReply reply_;
+  bool needs_confirmation_ = true;  // False below cluster version 6, which removes no voter.
   bool needs_reload_ = false;
   std::map<NodeId, Clock::time_point> restart_times_;
   std::map<NodeId, uint64_t> store_sizes_;
   Clock::time_point store_size_deadline_;
   std::map<std::string, std::string> last_errors_;
+  std::optional<StorePrefetcher> prefetcher_;
 };
 
 }  // namespace

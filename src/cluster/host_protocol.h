@@ -53,6 +53,17 @@ struct MemberReport {
   SNAPSHARD_FIELDS(node_id, generation, store_size, is_running, is_ready, standbys)
 };
 
+// A download of the store of `member`, which still runs on a draining host, by its next host.
+struct Prefetch {
+  NodeId member;
+  // In a reply, the primary. In a report, it is unused.
+  uint16_t source_index = 0;
+  // In a report: another download would not shorten the catch-up of the member's successor.
+  bool is_complete = false;
+
+  SNAPSHARD_FIELDS(member, source_index, is_complete)
+};
+
 // Sent by each host's agent twice a second, and answered by a HostReply.
 struct HostReport {
   std::string host;
@@ -62,8 +73,12 @@ struct HostReport {
   uint64_t known_revision = 0;
   // Set if the host's configuration has a change that the membership of `known_revision` lacks.
   std::optional<Membership> membership;
+  std::optional<Prefetch> prefetch;
+  // The host has a stopped data member, so a deposed primary must not answer.
+  bool needs_current_membership = false;
 
-  SNAPSHARD_FIELDS(host, max_member_count, available_size, members, known_revision, membership)
+  SNAPSHARD_FIELDS(host, max_member_count, available_size, members, known_revision, membership,
+                   prefetch, needs_current_membership)
   SNAPSHARD_ADDED_IN(6)
 };
 
@@ -74,11 +89,12 @@ struct HostReply {
   HostState state = HostState::kActive;
   // The host's members whose groups have formed, and which can therefore start without a directory.
   std::vector<NodeId> seedable_members;
-  // The reported directories of replaced members whose groups have three current copies again.
+  // The reported directories of replaced members that their groups no longer need.
   std::vector<NodeId> obsolete_directories;
+  std::optional<Prefetch> prefetch;
 
   SNAPSHARD_FIELDS(is_from_primary, revision, membership, state, seedable_members,
-                   obsolete_directories)
+                   obsolete_directories, prefetch)
 };
 
 // Repeated until its HostStateReply shows that it has taken effect.

@@ -1,6 +1,7 @@
 #include "cluster/replacement_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -15,6 +16,10 @@ std::vector<NodeId> ListPeers(NodeId member) {
 
 bool IsMember(NodeId node_id) { return node_id.role != NodeRole::kCoordinator; }
 
+bool AreInSameGroup(NodeId first, NodeId second) {
+  return first.role == second.role && first.group == second.group;
+}
+
 Error MakeObstacle(std::string_view description) {
   return MakeError(sql_state::kObjectNotInPrerequisiteState, "{}", description);
 }
@@ -23,8 +28,39 @@ Error MakeObstacle(std::string_view description) {
 
 void ReplacementPlanner::RecordReport(HostReport report) {
   report.membership.reset();
-  ReportedHost& host = hosts_[report.host];
-  host = {std::move(report), now_};
+  const auto [entry, is_first_report] = hosts_.try_emplace(report.host);
+  // An earlier manager primary has assigned it.
+  if (is_first_report && report.prefetch &&
+      std::ranges::none_of(prefetched_members_ | std::views::values, [&](NodeId other) {
+        return AreInSameGroup(other, report.prefetch->member);
+      }))
+    prefetched_members_[report.host] = report.prefetch->member;
+  entry->second = {std::move(report), now_};
+}
+
+bool ReplacementPlanner::NeedsPrefetch(NodeId member) const {
+  const MemberReport* primary = FindPrimaryReport(member);
+  return GetHostState(config_.nodes.at(member).host) == HostState::kDraining &&
+         primary != nullptr && (*primary->standbys)[member.index] != StandbyHealth::kAbsent;
+}
+
+bool ReplacementPlanner::IsPrefetchObsolete(const std::string& host, NodeId member) const {
+  return !config_.nodes.contains(member) ||
+         GetHostState(config_.nodes.at(member).host) == HostState::kActive ||
+         FindHostReport(host) == nullptr || !CanHostTake(*FindHostReport(host), member);
+}
+
+bool ReplacementPlanner::IsPrefetching(const std::string& host, NodeId member) const {
+  const auto entry = prefetched_members_.find(host);
+  return entry != prefetched_members_.end() && entry->second == member;
+}
+
+std::optional<Prefetch> ReplacementPlanner::FindPrefetch(const std::string& host) const {
+  const auto entry = prefetched_members_.find(host);
+  if (entry == prefetched_members_.end() || IsPrefetchObsolete(host, entry->second))
+    return std::nullopt;
+  const MemberReport* primary = FindPrimaryReport(entry->second);
+  return Prefetch{entry->second, (primary != nullptr ? primary->node_id : entry->second).index};
 }
 
 HostState ReplacementPlanner::GetHostState(const std::string& host) const {
@@ -72,8 +108,10 @@ bool ReplacementPlanner::IsHealthy(NodeId member) const {
                            : !host_states_.contains(config_.nodes.at(member).host);
 }
 
-bool ReplacementPlanner::IsGroupHealthy(NodeId member) const {
-  return std::ranges::all_of(GetGroupMembers(member),
+// On the member's own host, that directory keeps it from starting.
+bool ReplacementPlanner::IsDirectoryObsolete(NodeId member, const std::string& host) const {
+  const bool is_own_host = config_.nodes.at(member).host == host;
+  return std::ranges::all_of(is_own_host ? ListPeers(member) : GetGroupMembers(member),
                              [this](NodeId other) { return IsHealthy(other); });
 }
 
@@ -124,9 +162,16 @@ Status ReplacementPlanner::CheckCanMove(NodeId member) const {
   }
   // Until every agent has reported, the running copies are unknown.
   if (now_ < kHostReportTimeout) return MakeObstacle("the manager primary has just changed");
-  const auto seeding_count = std::ranges::count_if(
-      config_.nodes, [this](const auto& entry) { return IsSeeding(entry.first); });
-  if (seeding_count - (IsSeeding(member) ? 1 : 0) < kMaxSeedingMemberCount) return {};
+  auto seeding_count = std::ranges::count_if(config_.nodes, [&](const auto& entry) {
+    return entry.first != member && IsSeeding(entry.first);
+  });
+  // A group that lacks a copy does not wait for a drain.
+  for (const auto& [host, other] : prefetched_members_) {
+    if (other == member || !NeedsPrefetch(member)) continue;
+    if (AreInSameGroup(other, member)) return MakeObstacle(other.GetName() + " moves first");
+    ++seeding_count;
+  }
+  if (seeding_count < kMaxSeedingMemberCount) return {};
   return MakeObstacle(fmt::format("{} other members are catching up", seeding_count));
 }
 
@@ -151,32 +196,41 @@ bool ReplacementPlanner::CanHostTake(const HostReport& report, NodeId member) co
   }
   const std::vector<NodeId> nodes = config_.GetNodesOfHost(report.host);
   return std::ranges::count_if(nodes, IsMember) < report.max_member_count &&
-         report.available_size >= kMinAvailableSize + 2 * store_size;
+         report.available_size >=
+             kMinAvailableSize + (IsPrefetching(report.host, member) ? 0 : 2 * store_size);
 }
 
 Result<std::string> ReplacementPlanner::ChooseHost(NodeId member) const {
   RETURN_IF_ERROR(CheckCanMove(member));
-  // Whether it is in another zone, whether it is receiving a copy, its node count, and its name.
-  std::optional<std::tuple<bool, bool, size_t, std::string>> best;
+  // Whether it lacks a download of that store, whether it is in another zone, whether it is
+  // receiving another copy, its node count, and its name.
+  std::optional<std::tuple<bool, bool, bool, size_t, std::string>> best;
   for (const auto& [host, reported] : hosts_) {
     if (FindHostReport(host) == nullptr || !CanHostTake(reported.report, member)) continue;
     const std::vector<NodeId> nodes = config_.GetNodesOfHost(host);
+    const bool has_other_prefetch =
+        NeedsPrefetch(member) && prefetched_members_.contains(host) && !IsPrefetching(host, member);
     const std::tuple candidate(
+        !IsPrefetching(host, member),
         !config_.host_zones.empty() && config_.host_zones.at(host) != config_.GetZone(member),
-        std::ranges::any_of(nodes, [this](NodeId other) { return IsSeeding(other); }), nodes.size(),
-        host);
+        has_other_prefetch ||
+            std::ranges::any_of(nodes, [this](NodeId other) { return IsSeeding(other); }),
+        nodes.size(), host);
     if (!best || candidate < *best) best = candidate;
   }
   if (!best)
     return MakeObstacle(
         "no host of a permitted zone has room: see --max-members of its agent, and its free space");
-  const auto& [changes_zone, is_receiving, node_count, host] = *best;
+  const auto& [lacks_download, changes_zone, is_receiving, node_count, host] = *best;
   if (is_receiving && !IsBlockingGroup(member))
     return MakeObstacle(host + " is receiving another member");
   return host;
 }
 
 std::optional<Replacement> ReplacementPlanner::ChooseReplacement() {
+  std::erase_if(prefetched_members_, [this](const auto& entry) {
+    return IsPrefetchObsolete(entry.first, entry.second);
+  });
   // Groups that lack a copy precede those of a drained host.
   std::vector<NodeId> members;
   for (const auto& [node_id, node] : config_.nodes) {
@@ -192,6 +246,11 @@ std::optional<Replacement> ReplacementPlanner::ChooseReplacement() {
     const NodeId member = members[failed_attempt_count_++ % members.size()];
     Result<std::string> host = ChooseHost(member);
     if (!host.IsOk()) continue;
+    if (NeedsPrefetch(member)) {
+      prefetched_members_[*host] = member;
+      const std::optional<Prefetch>& progress = FindHostReport(*host)->prefetch;
+      if (!progress || progress->member != member || !progress->is_complete) continue;
+    }
     failed_attempt_count_ = 0;
     return Replacement{member, *std::move(host)};
   }

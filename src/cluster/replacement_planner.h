@@ -37,7 +37,7 @@ class ReplacementPlanner {
   // `now` is measured from the construction.
   void SetTime(Duration now) { now_ = now; }
   void RecordReport(HostReport report);
-  // Also notes which members are absent, so it must be called regularly.
+  // Also notes which members are absent, and assigns prefetches, so it must be called regularly.
   std::optional<Replacement> ChooseReplacement();
 
   // Returns the host for `member` of a draining or lost host, or why it cannot move now.
@@ -45,7 +45,10 @@ class ReplacementPlanner {
   bool HasPrimary(NodeId member) const { return FindPrimaryReport(member) != nullptr; }
   // Whether `member` is the primary, or a current standby, in its configured generation.
   bool IsHealthy(NodeId member) const;
-  bool IsGroupHealthy(NodeId member) const;
+  // Whether the group can do without an earlier generation's directory of `member` on `host`.
+  bool IsDirectoryObsolete(NodeId member, const std::string& host) const;
+  // Returns the download that `host` must run now.
+  std::optional<Prefetch> FindPrefetch(const std::string& host) const;
 
  private:
   struct ReportedHost {
@@ -58,6 +61,10 @@ class ReplacementPlanner {
     Duration start_time{};
   };
 
+  // Whether `member` is a copy that its group keeps until its next host has prefetched the store.
+  bool NeedsPrefetch(NodeId member) const;
+  bool IsPrefetchObsolete(const std::string& host, NodeId member) const;
+  bool IsPrefetching(const std::string& host, NodeId member) const;
   HostState GetHostState(const std::string& host) const;
   // These return null unless a recent report has it.
   const HostReport* FindHostReport(const std::string& host) const;
@@ -77,7 +84,8 @@ class ReplacementPlanner {
   Duration now_{};
   std::map<std::string, ReportedHost> hosts_;
   std::map<NodeId, Absence> absences_;
-  size_t failed_attempt_count_ = 0;  // Since the last replacement.
+  std::map<std::string, NodeId> prefetched_members_;  // By host. At most one of each group.
+  size_t failed_attempt_count_ = 0;                   // Since the last replacement.
 };
 
 }  // namespace snapshard::cluster

@@ -44,7 +44,7 @@ Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& ma
 }  // namespace
 
 CheckpointEndpoint::CheckpointEndpoint(TransferContext context, Path directory, Done done)
-    : context_(context), directory_(std::move(directory)), done_(std::move(done)) {}
+    : context_(std::move(context)), directory_(std::move(directory)), done_(std::move(done)) {}
 
 void CheckpointEndpoint::Finish(const Status& status) {
   std::exchange(done_, nullptr)(Status(status));  // `status` may be a member.
@@ -61,7 +61,7 @@ void CheckpointEndpoint::RunFileJob(Job job, Next next) {
 
 CheckpointSender::CheckpointSender(TransferContext context, Path directory,
                                    std::unique_ptr<Link> link, Done done)
-    : CheckpointEndpoint(context, std::move(directory), std::move(done)) {
+    : CheckpointEndpoint(std::move(context), std::move(directory), std::move(done)) {
   link_ = std::move(link);
   link_->SetHandler(*this);
 }
@@ -109,10 +109,9 @@ void CheckpointSender::HandleMessage(std::string_view message) {
 void CheckpointSender::VerifyFile(uint64_t file_index, Status cause) {
   if (std::exchange(is_verifying_, true)) return;
   RunFileJob(
-      [&state_machine = context_.state_machine, name = manifest_.files[file_index].name](
+      [verify_file = context_.verify_file, name = manifest_.files[file_index].name](
           FileSystem& file_system, const Path& directory) {
-        return state_machine.VerifyCheckpointFile(file_system.GetUncachedView(), name,
-                                                  directory / name);
+        return verify_file(file_system.GetUncachedView(), name, directory / name);
       },
       [this, cause = std::move(cause)](const Status& status) {
         if (status.IsOk()) return Finish(cause);
@@ -123,11 +122,11 @@ void CheckpointSender::VerifyFile(uint64_t file_index, Status cause) {
 CheckpointReceiver::CheckpointReceiver(TransferContext context, Path directory, NodeId source,
                                        DownloadOptions options,
                                        Function<void(uint64_t)> handle_progress, Done done)
-    : CheckpointEndpoint(context, std::move(directory), std::move(done)),
+    : CheckpointEndpoint(std::move(context), std::move(directory), std::move(done)),
       options_(options),
       handle_progress_(std::move(handle_progress)),
-      pacing_timer_(context.environment.loop.CreateTimer([this] { RequestChunks(); })) {
-  link_ = context.environment.network.Connect(source, Service::kCheckpoint, *this);
+      pacing_timer_(context_.environment.loop.CreateTimer([this] { RequestChunks(); })) {
+  link_ = context_.environment.network.Connect(source, Service::kCheckpoint, *this);
 }
 
 void CheckpointReceiver::HandleMessage(std::string_view message) {
@@ -174,7 +173,7 @@ Status CheckpointReceiver::HandleChunk(std::string_view message) {
       options_.reserved_size + GetRemainingSize() -
       std::min(GetRemainingSize(), std::exchange(unstored_size_, unstored_size_ + request.size));
   RunFileJob(
-      [&state_machine = context_.state_machine, file = manifest_.files[request.file_index],
+      [verify_file = context_.verify_file, file = manifest_.files[request.file_index],
        chunk = std::move(chunk),
        required_size](FileSystem& file_system, const Path& directory) -> Status {
         if (chunk.bytes.size() != chunk.request.size ||
@@ -186,7 +185,7 @@ Status CheckpointReceiver::HandleChunk(std::string_view message) {
         RETURN_IF_ERROR(CheckAvailableSize(file_system, directory, required_size));
         return StoreChunk(file_system, directory, file, chunk.request.offset, chunk.bytes,
                           [&](const std::string& name, const Path& path) {
-                            return state_machine.VerifyCheckpointFile(file_system, name, path);
+                            return verify_file(file_system, name, path);
                           });
       },
       [this, request](const Status& status) { HandleChunkStored(request, status); });

@@ -5,6 +5,7 @@
 // bounded number ahead and at a limited rate.
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -38,7 +39,8 @@ struct ChunkRequest {
 struct TransferContext {
   NodeEnvironment& environment;
   Worker& worker;  // It has one thread.
-  ReplicatedStateMachine& state_machine;
+  // As ReplicatedStateMachine::VerifyCheckpointFile().
+  std::function<Status(FileSystem&, const std::string& name, const Path& path)> verify_file;
 };
 
 // What both ends share: a link, a directory of files, and a worker that accesses them.

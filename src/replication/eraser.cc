@@ -140,7 +140,7 @@ Task<> Eraser::WaitForTransfers() {
     RunBlockingCall(
         store_.GetBackgroundWorker(),
         [&file_system = environment_.file_system,
-         directory = Seeding::GetRootDirectory(environment_)] {
+         directory = Seeding::GetRootDirectory(environment_.data_directory)] {
           const auto names = file_system.ListDirectory(directory);
           return names.IsOk() && names->empty() && file_system.SyncDirectory(directory).IsOk();
         },

@@ -270,8 +270,12 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
 
 void GroupMember::Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) {
   environment_.network.Listen(
-      service, [this, accept = std::move(accept)](std::unique_ptr<Link> link) mutable {
-        if (!is_stopped_ && IsPeer(environment_.node_id, link->GetPeer())) accept(std::move(link));
+      service, [this, service, accept = std::move(accept)](std::unique_ptr<Link> link) mutable {
+        // An agent is no node, and names the receiver as the sender.
+        const bool is_prefetch =
+            service == Service::kCheckpoint && link->GetPeer() == environment_.node_id;
+        if (!is_stopped_ && (is_prefetch || IsPeer(environment_.node_id, link->GetPeer())))
+          accept(std::move(link));
       });
 }
 

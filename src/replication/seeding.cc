@@ -18,10 +18,6 @@ constexpr uint64_t kRepairReservedSize = uint64_t{256} << 20;
 Gauge remaining_gauge("replication_seeding_remaining_bytes",
                       "Bytes that this member still has to fetch of a checkpoint.");
 
-Path GetDownloadDirectory(const NodeEnvironment& environment, MemberIndex source) {
-  return Seeding::GetRootDirectory(environment) / fmt::format("from-{}", source);
-}
-
 // The receiver then verifies each file, and can resume from any member.
 bool AreTransfersResumable() { return GetActiveClusterVersion() >= 6; }
 
@@ -44,7 +40,7 @@ Seeding::Seeding(NodeEnvironment& environment, const Raft& raft,
         remaining_gauge.Set(incoming_ ? incoming_->receiver->GetRemainingSize() : 0);
       }) {
   for (MemberIndex source = 0; source < kMemberCount; ++source) {
-    const Path directory = GetDownloadDirectory(environment, source);
+    const Path directory = GetDownloadDirectory(environment.data_directory, source);
     const auto files =
         ListCheckpointFiles(environment.file_system, directory, /*includes_fingerprints=*/false);
     if (!files.IsOk()) continue;
@@ -58,7 +54,7 @@ Seeding::Seeding(NodeEnvironment& environment, const Raft& raft,
 
 Status Seeding::PrepareRootDirectory(NodeEnvironment& environment) {
   FileSystem& file_system = environment.file_system;
-  const Path root = GetRootDirectory(environment);
+  const Path root = GetRootDirectory(environment.data_directory);
   RETURN_IF_ERROR(file_system.CreateDirectories(root));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(root));
   std::vector<Path> downloads;
@@ -66,7 +62,7 @@ Status Seeding::PrepareRootDirectory(NodeEnvironment& environment) {
     bool is_download = false;
     for (MemberIndex source = 0; source < kMemberCount; ++source) {
       is_download |= source != environment.node_id.index &&
-                     root / name == GetDownloadDirectory(environment, source);
+                     root / name == GetDownloadDirectory(environment.data_directory, source);
     }
     if (is_download) {
       downloads.push_back(root / name);
@@ -79,8 +75,10 @@ Status Seeding::PrepareRootDirectory(NodeEnvironment& environment) {
   return {};
 }
 
-Path Seeding::GetRootDirectory(const NodeEnvironment& environment) {
-  return environment.data_directory / "transfers";
+Path Seeding::GetRootDirectory(const Path& data_directory) { return data_directory / "transfers"; }
+
+Path Seeding::GetDownloadDirectory(const Path& data_directory, MemberIndex source) {
+  return GetRootDirectory(data_directory) / fmt::format("from-{}", source);
 }
 
 void Seeding::Serve(std::unique_ptr<Link> link) {
@@ -89,7 +87,8 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
   if (is_installing_ || transfer.is_creating || handler_.IsStoreDamaged()) return;
   if (transfer.sender != nullptr) EndTransfer(transfer);
   LogInfo("sending a checkpoint to {}", link->GetPeer().GetName());
-  transfer.directory = GetRootDirectory(environment_) / std::to_string(++directory_count_);
+  transfer.directory =
+      GetRootDirectory(environment_.data_directory) / std::to_string(++directory_count_);
   transfer.sender = std::make_unique<CheckpointSender>(
       GetContext(), transfer.directory, std::move(link), [this, &transfer](const Status& reason) {
         if (reason.HasCode(sql_state::kDataCorrupted) && !is_installing_)
@@ -152,7 +151,7 @@ void Seeding::Fetch(MemberIndex primary) {
                                  ? source_.ChooseSource(environment_.loop.GetTime(), primary)
                                  : primary;
   if (incoming_ && incoming_->source == source) return;
-  MoveDownload(GetDownloadDirectory(environment_, source));
+  MoveDownload(GetDownloadDirectory(environment_.data_directory, source));
   const DownloadOptions options{chunk_size_, max_bytes_per_second_,
                                 raft_.IsCatchingUp() ? 0 : kRepairReservedSize};
   incoming_ = {source,
@@ -241,7 +240,8 @@ void Seeding::HandleInstallation(LogPosition position, const Status& status) {
 
 TransferContext Seeding::GetContext() {
   if (worker_ == nullptr) worker_ = environment_.loop.CreateWorker({.name = "checkpoint"});
-  return {environment_, *worker_, state_machine_};
+  return {environment_, *worker_,
+          std::bind_front(&ReplicatedStateMachine::VerifyCheckpointFile, &state_machine_)};
 }
 
 void Seeding::RemoveDirectory(const Path& directory) {

@@ -35,11 +35,12 @@ class Seeding {
           const ReplicationOptions& options, SeedingHandler& handler);
 
   // The directory of all transfers.
-  static Path GetRootDirectory(const NodeEnvironment& environment);
+  static Path GetRootDirectory(const Path& data_directory);
+  static Path GetDownloadDirectory(const Path& data_directory, MemberIndex source);
   // As ReplicatedLog::RemoveTransfers(). It precedes the construction.
   static Status PrepareRootDirectory(NodeEnvironment& environment);
 
-  // Sends a new checkpoint over an incoming link.
+  // Sends a new checkpoint over an incoming link, from a peer or from a StorePrefetcher.
   void Serve(std::unique_ptr<Link> link);
   // Starts or resumes a download, from `primary` or from the source of its files so far. Has no
   // effect while this member is fetching from that member or installing.

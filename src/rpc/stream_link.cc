@@ -149,8 +149,12 @@ void StreamLink::HandleInterval() {
   }
 }
 
+// A command or an agent is no node, and names the receiver as the sender.
 LinkPolicy* StreamLink::FindPolicy() const {
-  return hello_.service == Service::kAdministration ? nullptr : network_.credentials_.policy;
+  const bool is_prefetch =
+      hello_.service == Service::kCheckpoint && hello_.sender == hello_.receiver;
+  return hello_.service == Service::kAdministration || is_prefetch ? nullptr
+                                                                   : network_.credentials_.policy;
 }
 
 Status StreamLink::CheckPolicy() const {

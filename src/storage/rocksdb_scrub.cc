@@ -179,4 +179,15 @@ Status VerifyCheckpointFiles(const std::map<std::string, uint64_t>& file_sizes,
   return {};
 }
 
+Status VerifyStoredCheckpointFile(FileSystem& file_system, const std::string& name,
+                                  const Path& path) {
+  if (!name.ends_with(".sst") && !IsManifestPath(name)) return {};
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
+  return VerifyCheckpointFiles({{name, file_size}},
+                               [&](const std::string& /*name*/, uint64_t offset, size_t size) {
+                                 return file->Read(offset, size);
+                               });
+}
+
 }  // namespace snapshard

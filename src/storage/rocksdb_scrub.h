@@ -26,4 +26,8 @@ using CheckpointReadFunction =
 Status VerifyCheckpointFiles(const std::map<std::string, uint64_t>& file_sizes,
                              CheckpointReadFunction read_file);
 
+// Implements KeyValueStore::VerifyCheckpointFile(), which needs no open store.
+Status VerifyStoredCheckpointFile(FileSystem& file_system, const std::string& name,
+                                  const Path& path);
+
 }  // namespace snapshard

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import re
 import shutil
 import threading
 
@@ -92,6 +93,48 @@ def test_a_drain_moves_the_primaries_too_and_waits_for_room(agents, sql_host):
     assert len(states) == 2 and set(states) <= {"standby", "primary"}
     wait_until(lambda: not source.list_directories())
     sql_host.run("activate-host", source.address)
+
+
+def test_a_drain_copies_the_store_before_it_stops_the_member(tmp_path):
+    with run_agent_cluster(tmp_path, MEMBER_HOSTS, COORDINATOR_HOST, store_flush_mb=1) as agents:
+        source, sql_host = agents.hosts[2:]
+        connection = sql_host.connect()
+        connection.execute("CREATE TABLE blobs (id int PRIMARY KEY, body text)")
+        connection.execute(
+            "INSERT INTO blobs SELECT id, (SELECT string_agg(md5(id || ' ' || part), '')"
+            " FROM generate_series(1, 30) part) FROM generate_series(1, 9000) id")
+        wait_until(lambda: not list(tmp_path.glob("*/data/data-0-?/log/000000000001.segment")))
+        members = source.list_members()
+        target = agents.add_host("127.0.0.25@c", 2)
+        large_files = [path for host in agents.hosts[:2]
+                       for path in host.directory.glob("data/data-0-?/store/current/*.sst")
+                       if path.stat().st_size > 1 << 20]
+        sql_host.run("drain-host", source.address)
+        pattern = r"fetching (\d+) of the (\d+) bytes"
+        agent_log = (target.directory / "agent.log").read_text()
+        earlier_log = agent_log.split(f"starting {members[1]}")[0]
+        assert max(int(size) for size, _ in re.findall(pattern, earlier_log)) > 4 << 20
+        fetched_size, store_size = map(int, re.findall(pattern, target.read_log(members[1]))[0])
+        has_compacted = not all(path.exists() for path in large_files)
+        assert fetched_size < store_size / 2 or has_compacted
+        sql_host.run("verify")
+        wait_until(lambda: target.list_directories() == sorted(members))
+
+
+def test_a_data_member_starts_only_with_the_membership_of_the_manager_primary(agents):
+    """With an old membership and an old disk, it could follow a peer that has been replaced."""
+    for host in agents.hosts:
+        host.kill_all_processes()
+    first_host, *other_hosts = agents.hosts
+    first_host.start_agent()
+    # The second start shows that the agent has passed all of its nodes since the first.
+    for _ in range(2):
+        wait_until(lambda: first_host.get_nodes(name="manager-0", state="recovering"))
+        assert not first_host.get_nodes(group=0, state="recovering")
+        first_host.kill("manager-0")
+    for host in other_hosts:
+        host.start_agent()
+    first_host.wait_until_recovered()
 
 
 def test_one_command_ends_a_power_loss_after_which_a_host_stays_dead(agents, sql_host):

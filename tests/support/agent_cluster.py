@@ -79,7 +79,9 @@ def run_agent_cluster(directory, member_hosts, coordinator_host, group_count=1, 
                               "--event-loops", 2, "--port", first_port)
         lines = [f"{key} = {value}\n" for key, value in settings.items()]
         config_file = cluster.bootstrap.config_file
-        config_file.write_text("".join(lines) + config_file.read_text())
+        lines += [line for line in config_file.read_text().splitlines(keepends=True)
+                  if line.split(" = ")[0] not in settings]
+        config_file.write_text("".join(lines))
         try:
             for argument in [*member_hosts, coordinator_host]:
                 cluster.add_host(argument, is_founding=True)

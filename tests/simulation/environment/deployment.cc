@@ -64,6 +64,7 @@ void Deployment::AddGroup(NodeRole role, GroupId group) {
 
 SimulatedNode& Deployment::ReplaceMember(NodeId node_id) {
   ++generations_[node_id];
+  replaced_machines_.push_back(&GetNode(node_id));
   AddNode(node_id);
   return GetNode(node_id);
 }
@@ -73,6 +74,14 @@ void Deployment::UpdateConfiguration(NodeId node_id) {
     node_options_.at(node_id)->member_generations[index] =
         generations_[{node_id.role, node_id.group, index}];
   }
+}
+
+bool Deployment::HasReplacedVoterOfTwo(NodeId member) const {
+  return std::ranges::any_of(replaced_machines_, [&](const SimulatedNode* machine) {
+    auto* application = machine->Get<Application>();
+    return machine->GetId().role == member.role && machine->GetId().group == member.group &&
+           application != nullptr && application->GetLog()->GetGroupView().non_voters.any();
+  });
 }
 
 SimulatedNode& Deployment::AddMachine(NodeId node_id) {

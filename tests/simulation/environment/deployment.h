@@ -43,7 +43,8 @@ class Deployment {
   SimulatedNode& ReplaceMember(NodeId node_id);
   // The node's next start knows the current generations of its group.
   void UpdateConfiguration(NodeId node_id);
-  const ReplicationOptions& GetOptions() const { return options_; }
+  // Whether a replaced machine of that group still runs, and has two voters in its log.
+  bool HasReplacedVoterOfTwo(NodeId member) const;
 
   SimulatedNode& GetNode(NodeId node_id) const { return *nodes_.at(node_id); }
   // Without the machines that were replaced.
@@ -67,6 +68,7 @@ class Deployment {
   ReplicationOptions options_;
   std::shared_ptr<ApplicationFactory> factory_;
   std::map<NodeId, SimulatedNode*> nodes_;
+  std::vector<SimulatedNode*> replaced_machines_;
   std::map<NodeId, uint32_t> generations_;
   std::map<NodeId, std::shared_ptr<ReplicationOptions>> node_options_;
   std::map<NodeId, SimulatedDisk::Image> initial_disks_;

@@ -442,9 +442,8 @@ bool FaultInjector::BeginDataLoss(SimulatedNode& node) {
       [&](NodeId other) { return other != node_id && AreInSameGroup(other, node_id); });
   if (node_id.role == NodeRole::kCoordinator || is_other_member_missing_data) return false;
   members_missing_data_.insert(node_id);
-  // With two voters, only the configuration can tell an empty disk that its peer has been replaced.
-  if (deployment_.GetOptions().voter_removal_delay < ReplicationOptions().voter_removal_delay)
-    deployment_.UpdateConfiguration(node_id);
+  // Only the configuration, which an agent confirms, can tell an old disk of that replacement.
+  if (deployment_.HasReplacedVoterOfTwo(node_id)) deployment_.UpdateConfiguration(node_id);
   return true;
 }
 

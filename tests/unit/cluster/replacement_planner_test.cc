@@ -58,6 +58,8 @@ class ReplacementPlannerTest : public testing::Test {
       for (auto [host, report] : hosts_) {
         for (const NodeId member : config_.GetNodesOfHost(host))
           report.members.push_back(DescribeMember(member));
+        report.prefetch = planner_.FindPrefetch(host);
+        if (report.prefetch) report.prefetch->is_complete = are_prefetches_complete_;
         planner_.RecordReport(report);
       }
       if (const std::optional<Replacement> replacement = planner_.ChooseReplacement()) {
@@ -75,6 +77,7 @@ class ReplacementPlannerTest : public testing::Test {
   std::map<std::string, HostReport> hosts_;  // Those that run.
   std::set<NodeId> seeding_members_;
   bool have_primaries_ = true;
+  bool are_prefetches_complete_ = true;
   Duration now_{};
 };
 
@@ -138,6 +141,48 @@ TEST_F(ReplacementPlannerTest, DrainingTwoHostsLeavesEachGroupTwoCurrentMembers)
       EXPECT_TRUE(groups.emplace(member.role, member.group).second);
   }
   EXPECT_EQ(move_count, 18);
+}
+
+TEST_F(ReplacementPlannerTest, ADrainReplacesAMemberOnlyAfterItsPrefetchOrItsFailure) {
+  for (int number = 1; number <= 6; ++number) AddHost(fmt::format("c{}", number), 9);
+  host_states_["c0"] = HostState::kDraining;
+  are_prefetches_complete_ = false;
+  const auto list_prefetching_hosts = [this] {
+    Targets targets;
+    for (const auto& [host, report] : hosts_) {
+      if (planner_.FindPrefetch(host)) targets.insert(host);
+    }
+    return targets;
+  };
+  EXPECT_EQ(RunFor(300s), Targets());
+  EXPECT_EQ(list_prefetching_hosts(), Targets({"c1", "c2", "c3", "c4"}));
+
+  hosts_.erase("c1");
+  for (auto& [host, report] : hosts_) {
+    if (planner_.FindPrefetch(host)) report.available_size = uint64_t{11} << 30;
+  }
+  EXPECT_EQ(RunFor(300s), Targets());
+  EXPECT_EQ(list_prefetching_hosts(), Targets({"c2", "c3", "c4", "c5"}));
+
+  host_states_["c0"] = HostState::kActive;
+  EXPECT_EQ(RunFor(1s), Targets());
+  EXPECT_EQ(list_prefetching_hosts(), Targets());
+
+  host_states_["c0"] = HostState::kDraining;
+  EXPECT_EQ(RunFor(10s), Targets());
+  hosts_.erase("c0");
+  EXPECT_EQ(RunFor(300s), Targets({"c5", "c6"}));
+}
+
+TEST_F(ReplacementPlannerTest, AnEarlierDirectoryOnTheMembersOwnHostNeedsOnlyItsPeers) {
+  const NodeId member{NodeRole::kData, 0, 2};
+  seeding_members_ = {member};
+  RunFor(1s);
+  EXPECT_TRUE(planner_.IsDirectoryObsolete(member, "c0"));
+  EXPECT_FALSE(planner_.IsDirectoryObsolete(member, "c1"));
+  seeding_members_.insert({NodeRole::kData, 0, 1});
+  RunFor(1s);
+  EXPECT_FALSE(planner_.IsDirectoryObsolete(member, "c0"));
 }
 
 TEST_F(ReplacementPlannerTest, APrimaryIsNotReplaced) {
