@@ -59,7 +59,6 @@ The group still has two current copies while the successor fetches the changed f
 
 - **A power loss with one dead machine and no command.** Two restarted members cannot exclude that the third had a commit with one of them, whose disk is old. A data group could resume if its better log reaches the write position that the
   managers record, and take a term above the registered one. The managers have no such record, so they need the operator or five members.
-- **Recovery after the loss of a majority**, when the survivor lags. It would replay the archive onto the survivor, list the transactions that the managers have committed beyond that, and skip a range of IDs.
 - **Coordinators** are not replaced, and a host that joins gets members only by a drain or a failure.
 - **The agent is not in the simulation.** It starts processes and reads files, so only its planner and the merge have deterministic tests.
 - A new manager primary starts `replacement_delay_s` again. The memory of a host's running nodes is not reduced when it gets another member.

@@ -35,6 +35,8 @@ struct ArchiveOptions {
   std::function<HistoryId()> get_history_id;
   // The same for any term. Only LogUploader::FinishUploads() needs it.
   std::function<HistoryId()> get_last_history_id;
+  // On a data node, returns the last term whose registration its group has logged, or 0.
+  std::function<Term()> get_logged_term;
 
   // Between two reads of an object that other members write.
   Duration GetPollInterval() const { return 5 * upload_interval; }

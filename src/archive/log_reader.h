@@ -41,6 +41,10 @@ class LogReader {
 
   // Fails at GetEndIndex(). The payload is valid until the next call.
   Result<std::string_view> ReadEntry();
+  // Of the entry that ReadEntry() has just returned.
+  Term GetTerm() const {
+    return object_.entries[index_ - ranges_[loaded_count_ - 1].first_index].term;
+  }
   // Continues after the gap or the object at which ReadEntry() has failed.
   Status SkipDefect();
 

@@ -20,11 +20,6 @@ constexpr LogIndex kHistorySearchEntryCount = 100'000;
 Gauge lag_gauge("archive_lag_seconds",
                 "On a primary, the time since the archive last had its whole committed log.");
 
-// An object's HistoryId is that of the applied state, which must therefore include its entries.
-LogIndex GetUploadableIndex(const LogBounds& bounds) {
-  return std::min(bounds.committed_index, bounds.applied_index);
-}
-
 // Whether the managers' head has `id`, or with `searches_log` one of their recent objects does.
 Result<bool> IsHistoryIdArchived(const GroupArchive& archive, HistoryId id, bool searches_log) {
   ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
@@ -107,6 +102,16 @@ bool LogUploader::MayArchiveBeFull() const {
           loop_.GetTime() - progress_time_ >= kGapPollCount * options_.GetPollInterval());
 }
 
+LogIndex LogUploader::GetUploadableIndex() const {
+  const LogBounds bounds = log_.GetBounds();
+  // An object's HistoryId is that of the applied state, which must therefore include its entries.
+  LogIndex index = std::min(bounds.committed_index, bounds.applied_index);
+  // Until its registration, a term may continue a log that has lost committed entries.
+  const Term term = is_finishing_ && manager_state_ == nullptr ? options_.get_logged_term() : 0;
+  while (term != 0 && index > bounds.base_index && !log_.MayContainEntry(index, term)) --index;
+  return index;
+}
+
 Task<> LogUploader::FinishUploads() {
   is_finishing_ = true;
   LogIndex target_index = log_.GetBounds().committed_index;
@@ -118,7 +123,10 @@ Task<> LogUploader::FinishUploads() {
     if (status_.IsOk()) status_ = co_await SynchronizeHead();
     if (log_.GetState() == MemberState::kPrimary) target_index = log_.GetBounds().committed_index;
     // Without a head, the archive has no base backup that the entries could continue.
-    if (status_.IsOk() && (!stored_head_ || stored_head_->last_index >= target_index)) break;
+    const LogIndex last_index = log_.GetBounds().applied_index >= target_index
+                                    ? std::min(target_index, GetUploadableIndex())
+                                    : target_index;
+    if (status_.IsOk() && (!stored_head_ || stored_head_->last_index >= last_index)) break;
     co_await Sleep(loop_,
                    status_.IsOk() && is_uploading_ ? kFinishPollInterval : kFinishRetryDelay);
   }
@@ -136,7 +144,7 @@ Status LogUploader::GetFinishStatus() const {
 Task<Status> LogUploader::RunRound() {
   has_known_primary_ |= log_.GetPrimaryIndex().has_value();
   const TimePoint start_time = loop_.GetTime();
-  const LogIndex target_index = GetUploadableIndex(log_.GetBounds());
+  const LogIndex target_index = GetUploadableIndex();
   const SnapshotVersion overdue_version = UpdateOverdueVersion();
   do {
     if (loop_.GetTime() >= next_poll_time_) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
@@ -168,7 +176,7 @@ Task<Status> LogUploader::RunRound() {
     }
     if (head_->last_index < bounds.base_index)
       co_return co_await SkipMissingEntries(stalled_poll_count);
-    if (head_->last_index >= GetUploadableIndex(bounds)) break;
+    if (head_->last_index >= GetUploadableIndex()) break;
     if (!is_uploading_) co_return Status();
     CO_RETURN_IF_ERROR(co_await UploadEntries());
     if (manager_state_ != nullptr) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
@@ -327,7 +335,7 @@ void LogUploader::StartLog() {
 }
 
 Task<Status> LogUploader::UploadEntries() {
-  const size_t max_entry_count = GetUploadableIndex(log_.GetBounds()) - head_->last_index;
+  const size_t max_entry_count = GetUploadableIndex() - head_->last_index;
   // Old copies of all the group's directories would continue its log with other entries.
   const bool has_previous_entry = head_->last_index > log_.GetBounds().base_index;
   auto read_previous = has_previous_entry && head_->last_checksum != verified_checksum_

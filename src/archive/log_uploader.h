@@ -67,6 +67,7 @@ class LogUploader {
   void AdoptHead(const LogHead& stored_head);
   // Starts the log at the first index that a new checkpoint can need.
   void StartLog();
+  LogIndex GetUploadableIndex() const;
   Task<Status> UploadEntries();
   void SetHead(const LogHead& head);
 

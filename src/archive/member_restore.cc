@@ -87,21 +87,6 @@ class ManagerReplay {
   }
 };
 
-Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& open_store,
-                         const GroupArchive& archive, const Manifest& manifest) {
-  const Path directory = environment.data_directory / "base-backup";
-  RETURN_IF_ERROR(environment.file_system.CreateDirectories(directory));
-  RETURN_IF_ERROR(VisitChunks(archive, manifest, [&](const StoredChunk& chunk) -> Status {
-    ASSIGN_OR_RETURN(const auto file,
-                     environment.file_system.OpenFile(
-                         directory / Path(chunk.file_name).filename(),
-                         chunk.offset == 0 ? OpenMode::kCreate : OpenMode::kExisting));
-    return file->Write(chunk.offset, chunk.bytes);
-  }));
-  ASSIGN_OR_RETURN(const auto store, open_store(environment.data_directory / "store"));
-  return store->InstallCheckpoint(directory);
-}
-
 // An added group may have no part in the plan's base backup, or only one that follows its cut.
 Result<Manifest> ReadRestoredPart(const GroupArchive& archive, const RestorePlan& plan) {
   if (!archive.IsManagerArchive()) {
@@ -168,6 +153,21 @@ Task<Status> ReplayLog(NodeEnvironment& environment, const ReplicationOptions& o
 }
 
 }  // namespace
+
+Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& open_store,
+                         const GroupArchive& archive, const Manifest& manifest) {
+  const Path directory = environment.data_directory / "base-backup";
+  RETURN_IF_ERROR(environment.file_system.CreateDirectories(directory));
+  RETURN_IF_ERROR(VisitChunks(archive, manifest, [&](const StoredChunk& chunk) -> Status {
+    ASSIGN_OR_RETURN(const auto file,
+                     environment.file_system.OpenFile(
+                         directory / Path(chunk.file_name).filename(),
+                         chunk.offset == 0 ? OpenMode::kCreate : OpenMode::kExisting));
+    return file->Write(chunk.offset, chunk.bytes);
+  }));
+  ASSIGN_OR_RETURN(const auto store, open_store(environment.data_directory / "store"));
+  return store->InstallCheckpoint(directory);
+}
 
 Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOptions& options,
                            KeyValueStoreFactory& open_store, ObjectStore& store,

@@ -24,4 +24,8 @@ struct StoredChunk {
 Status VisitChunks(const GroupArchive& archive, const Manifest& manifest,
                    absl::FunctionRef<Status(const StoredChunk&)> visit);
 
+// Creates the store in the data directory of `environment` from one part of a base backup. Blocks.
+Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& open_store,
+                         const GroupArchive& archive, const Manifest& manifest);
+
 }  // namespace snapshard::archive

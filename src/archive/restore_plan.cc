@@ -241,6 +241,14 @@ class Planner {
                      FormatTimestamp(plan_.time), FormatTarget(plan_.target));
   }
 
+  // Returns the time of the last step before the first gap.
+  Result<Timestamp> FindLastTime() {
+    ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
+    const Status status = ReplaySteps(reader, reader.GetEndIndex()).GetStatus();
+    if (!IsDamage(status)) RETURN_IF_ERROR(status);
+    return plan_.time;
+  }
+
   Result<std::vector<AddedGroup>> CheckSteps(LogIndex last_index) {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
@@ -578,6 +586,13 @@ std::string GetRestoredMemberPrefix(uint64_t cluster_id) {
 
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target) {
   return Planner(manager_archive, target).BuildPlan();
+}
+
+Result<RestoreTarget> FindLastRestorableTarget(const GroupArchive& manager_archive) {
+  ASSIGN_OR_RETURN(const Timestamp time, Planner(manager_archive, {}).FindLastTime());
+  // A time denotes a step only if the archive has a later one.
+  const RestoreTarget target{.time = time};
+  return PlanRestore(manager_archive, target).IsOk() ? target : RestoreTarget{.time = time - 1};
 }
 
 Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count,

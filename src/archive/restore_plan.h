@@ -57,6 +57,10 @@ struct NewCluster {
 // the source's xmax. Blocks.
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
 
+// Returns the target of the last step that can be restored although a group's log ends early.
+// Blocks.
+Result<RestoreTarget> FindLastRestorableTarget(const GroupArchive& manager_archive);
+
 // Whether the last base backup follows every gap and every resize, and has `group_count` groups. It
 // does not replay the log. Without `map_version`, that of the current bucket map, it assumes that
 // each group that has started since that base backup has had buckets. Blocks.

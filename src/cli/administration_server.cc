@@ -84,6 +84,17 @@ class AdministrationServer::CommandLink final : private LinkHandler {
     SendReply(Encode(server_.membership_server_->HandleStateRequest(request)));
   }
 
+  void HandleRequest(const cluster::LogRequirementRequest& request) {
+    if (!IsManagerPrimary()) return SendReply(MakeNotPrimaryError());
+    server_.manager_->CallAfterCommit(lifetime_.Guard([this, group = request.group] {
+      const manager::ManagerState& state = server_.manager_->GetState();
+      const manager::WriteIndexes& indexes = state.GetWriteIndexes(group);
+      SendReply(Encode(replication::LogRequirement{indexes.committed_term, indexes.committed_index,
+                                                   state.GetRegisteredTerm(group),
+                                                   state.GetRestoreIndex(group)}));
+    }));
+  }
+
   bool IsManagerPrimary() const {
     return server_.manager_ != nullptr && server_.log_.GetState() == MemberState::kPrimary;
   }

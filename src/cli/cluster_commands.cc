@@ -29,11 +29,6 @@ Result<Config> LoadCluster(const ClusterOptions& options) {
   return cluster::LoadConfig(cluster::GetConfigFile(options.directory));
 }
 
-// A command that rewrites the configuration holds this lock from before it reads the file.
-Result<FileDescriptor> LockConfig(const ClusterOptions& options) {
-  return cluster::AcquireDirectoryLock(cluster::GetConfigFile(options.directory).parent_path());
-}
-
 Result<std::vector<NodeId>> SelectNodes(const ClusterOptions& options, const Config& config) {
   ASSIGN_OR_RETURN(auto node_ids, SelectLocalNodes(config, options.host));
   if (!options.first_group) return node_ids;
@@ -123,32 +118,6 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   return {};
 }
 
-Status CheckZoneRisks(const ClusterOptions& options, const Config& old_config,
-                      const Config& new_config) {
-  const std::vector<cluster::ZoneRisk> risks = FindAddedZoneRisks(old_config, new_config);
-  if (risks.empty() || options.allows_zone_risk) return {};
-  return MakeError(sql_state::kInvalidParameterValue,
-                   "after this change, {}: pass --allow-zone-risk to accept that",
-                   risks.front().ToString());
-}
-
-// `subject` is the name of the node or host of `changed_nodes`.
-Status PublishConfig(const Config& config, const std::vector<NodeId>& changed_nodes,
-                     const std::string& subject) {
-  RETURN_IF_ERROR(SaveConfig(config));
-  std::vector<NodeId> node_ids = config.GetNodes();
-  for (const NodeId node_id : changed_nodes) std::erase(node_ids, node_id);
-  if (const Status status = ReloadChangedMembership(config, node_ids); !status.IsOk()) {
-    return MakeError(status.GetError().code, "the change of {} is saved in {}, but {}", subject,
-                     config.file.string(), status.GetError().message);
-  }
-  for (const cluster::ZoneRisk& risk : FindZoneRisks(config, {})) {
-    fmt::print(stderr, "Warning: {}\n", risk.ToString());
-  }
-  if (!IsLocalCluster(config)) fmt::print("{}\n", DescribeDistribution(config));
-  return {};
-}
-
 Status PublishNewNode(const Config& config, NodeId node_id) {
   RETURN_IF_ERROR(PublishConfig(config, {node_id}, node_id.GetName()));
   if (HasSavedMembership(config)) return {};
@@ -177,6 +146,35 @@ Status PromoteAndReport(const Config& config, NodeId target) {
 }
 
 }  // namespace
+
+Result<FileDescriptor> LockConfig(const ClusterOptions& options) {
+  return cluster::AcquireDirectoryLock(cluster::GetConfigFile(options.directory).parent_path());
+}
+
+Status CheckZoneRisks(const ClusterOptions& options, const Config& old_config,
+                      const Config& new_config) {
+  const std::vector<cluster::ZoneRisk> risks = FindAddedZoneRisks(old_config, new_config);
+  if (risks.empty() || options.allows_zone_risk) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "after this change, {}: pass --allow-zone-risk to accept that",
+                   risks.front().ToString());
+}
+
+Status PublishConfig(const Config& config, const std::vector<NodeId>& changed_nodes,
+                     const std::string& subject) {
+  RETURN_IF_ERROR(SaveConfig(config));
+  std::vector<NodeId> node_ids = config.GetNodes();
+  for (const NodeId node_id : changed_nodes) std::erase(node_ids, node_id);
+  if (const Status status = ReloadChangedMembership(config, node_ids); !status.IsOk()) {
+    return MakeError(status.GetError().code, "the change of {} is saved in {}, but {}", subject,
+                     config.file.string(), status.GetError().message);
+  }
+  for (const cluster::ZoneRisk& risk : FindZoneRisks(config, {})) {
+    fmt::print(stderr, "Warning: {}\n", risk.ToString());
+  }
+  if (!IsLocalCluster(config)) fmt::print("{}\n", DescribeDistribution(config));
+  return {};
+}
 
 bool IsLocalCluster(const Config& config) {
   return SelectLocalNodes(config, "").IsOk() && !HasSavedMembership(config);

@@ -9,6 +9,7 @@
 
 #include "cluster/config.h"
 #include "common/status.h"
+#include "files/file_descriptor.h"
 #include "files/file_system.h"
 
 namespace snapshard::cli {
@@ -40,9 +41,19 @@ struct ClusterOptions {
   bool uses_password_file = false;
   bool is_json = false;
   bool is_forced = false;
+  bool is_confirmed = false;
   int timeout_s = 120;
   int quorum_timeout_s = 15;
 };
+
+// A command that rewrites the configuration holds this lock from before it reads the file.
+Result<FileDescriptor> LockConfig(const ClusterOptions& options);
+Status CheckZoneRisks(const ClusterOptions& options, const cluster::Config& old_config,
+                      const cluster::Config& new_config);
+// Saves `config`, and reloads the other local nodes. `subject` is the name of the node, host or
+// group of `changed_nodes`.
+Status PublishConfig(const cluster::Config& config, const std::vector<NodeId>& changed_nodes,
+                     const std::string& subject);
 
 // Whether all nodes are on loopback, and the commands rather than agents start them.
 bool IsLocalCluster(const cluster::Config& config);

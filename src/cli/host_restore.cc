@@ -49,8 +49,8 @@ Task<> ReportResult(Task<Status> task, Function<void(const Status&)> report) {
   report(co_await task);
 }
 
-Status StageMember(const cluster::Config& config, NodeId member, archive::ObjectStore& store,
-                   const archive::RestorePlan& plan) {
+Status RunInDirectory(const cluster::Config& config, NodeId member, const Path& directory,
+                      MemberTask start_task) {
   const auto loop = SystemEventLoop::Create();
   StreamNetwork unused_network(*loop, {}, nullptr);
   Status status;
@@ -64,16 +64,20 @@ Status StageMember(const cluster::Config& config, NodeId member, archive::Object
                               .node_id = member,
                               .cluster_id = config.cluster_id,
                               .group_count = config.GetGroupCount(),
-                              .data_directory = config.GetDataDirectory(member) / kStagingName,
+                              .data_directory = directory,
                               .stop_node = finish};
-  RETURN_IF_ERROR(environment.file_system.Remove(environment.data_directory));
   KeyValueStoreFactory open_store =
       CreateStoreFactory(environment, ChooseCacheSize(config, member));
-  const ReplicationOptions options;
-  Task<> task = ReportResult(RestoreMember(environment, options, open_store, store, plan), finish);
+  Task<> task = ReportResult(start_task(environment, open_store), finish);
   loop->Post([&] { task.Start(); });
   loop->Run();
   return status;
+}
+
+Status StageMember(const cluster::Config& config, NodeId member, MemberTask task) {
+  const Path directory = config.GetDataDirectory(member) / kStagingName;
+  RETURN_IF_ERROR(GetSystemFileSystem().Remove(directory));
+  return RunInDirectory(config, member, directory, task);
 }
 
 Status RenameDurably(const Path& source, const Path& target) {
@@ -90,6 +94,19 @@ Status InstallMember(const Path& path) {
 }
 
 }  // namespace
+
+Status RunOnMember(const cluster::Config& config, NodeId member, MemberTask task) {
+  return RunInDirectory(config, member, config.GetDataDirectory(member), task);
+}
+
+Status RebuildMember(const cluster::Config& config, NodeId member, MemberTask task) {
+  RETURN_IF_ERROR(StageMember(config, member, task));
+  const Path path = config.GetDataDirectory(member);
+  for (const std::string_view name : {kStagedName, kStateNames[1], kStateNames[0]})
+    RETURN_IF_ERROR(GetSystemFileSystem().Remove(path / name));
+  RETURN_IF_ERROR(RenameDurably(path / kStagingName, path / kStagedName));
+  return InstallMember(path);
+}
 
 Status RestoreMembers(const cluster::Config& config, const std::vector<NodeId>& node_ids,
                       archive::ObjectStore& store, const archive::RestorePlan& plan) {
@@ -112,8 +129,12 @@ Status RestoreMembers(const cluster::Config& config, const std::vector<NodeId>& 
   std::vector<std::future<Status>> results;
   results.reserve(empty_members.size());
   for (const NodeId member : empty_members) {
-    results.push_back(std::async(std::launch::async,
-                                 [&, member] { return StageMember(config, member, store, plan); }));
+    results.push_back(std::async(std::launch::async, [&, member] {
+      const ReplicationOptions options;
+      return StageMember(config, member, [&](NodeEnvironment& environment, auto& open_store) {
+        return RestoreMember(environment, options, open_store, store, plan);
+      });
+    }));
   }
   for (std::future<Status>& result : results) RETURN_IF_ERROR(result.get());
   for (const NodeId member : empty_members) {

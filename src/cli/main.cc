@@ -12,6 +12,7 @@
 #include "cli/host_commands.h"
 #include "cli/migrate_commands.h"
 #include "cli/node_process.h"
+#include "cli/recovery_command.h"
 #include "cli/resize_commands.h"
 #include "cluster/config.h"
 #include "cluster/process.h"
@@ -181,6 +182,15 @@ void AddMaintenanceCommands(CLI::App& app) {
       .AddNodeName()
       .AddRequiredOption("--host", &ClusterOptions::host, "The new machine: HOST or HOST@ZONE")
       .AddZoneRiskFlag()
+      .AddPort();
+  AddCommand(app, "recover-group", "Rebuild a group from its last member and the archive",
+             RecoverGroup)
+      .AddNodeName()
+      .AddOption("--hosts", &ClusterOptions::hosts,
+                 "The machines of the two new members, with a comma; each is HOST or HOST@ZONE")
+      .AddFlag("--yes", &ClusterOptions::is_confirmed, "Do not ask for a confirmation")
+      .AddZoneRiskFlag()
+      .AddTimeout()
       .AddPort();
   AddCommand(app, "add-coordinator", "Add a coordinator to the configuration", AddCoordinator)
       .AddRequiredOption("--host", &ClusterOptions::host, "Its machine: HOST or HOST@ZONE")

@@ -101,6 +101,7 @@ class MemberRole final : public Role {
       options.group_incarnation = config.nodes.at(environment_.node_id).group_incarnation;
       options.get_history_id = [this] { return data_node_->GetHistoryId(); };
       options.get_last_history_id = [this] { return data_node_->GetLastHistoryId(); };
+      options.get_logged_term = [this] { return data_node_->GetLoggedTerm(); };
       options.get_commit_version = [this] { return data_node_->GetCommitVersion(); };
       options.get_manager_reply_time = [this] { return data_node_->GetManagerReplyTime(); };
       options.get_map_version = [this] {

@@ -11,6 +11,7 @@
 #include "cluster/host_protocol.h"
 #include "common/fields.h"
 #include "net/system_event_loop.h"
+#include "replication/log_requirement.h"
 #include "rpc/stream_network.h"
 #include "txn/bucket_layout.h"
 
@@ -45,10 +46,17 @@ struct StopLockRequest {
   SNAPSHARD_ADDED_IN(6)
 };
 
+// Answered by the manager primary with a replication::LogRequirement.
+struct LogRequirementRequest {
+  GroupId group = 0;
+  SNAPSHARD_FIELDS(group)
+  SNAPSHARD_ADDED_IN(6)
+};
+
 // A link has one outstanding request at most.
 using AdministrationRequest =
     std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest, ResizeRequest,
-                 StopLockRequest, HostReport, HostStateRequest>;
+                 StopLockRequest, HostReport, HostStateRequest, LogRequirementRequest>;
 
 struct AdministrationReply {
   Status status;

@@ -62,6 +62,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     return state_->GetLoggedTerm() == log_->GetEpoch().term ? state_->GetHistoryId() : 0;
   }
   HistoryId GetLastHistoryId() const override { return state_->GetHistoryId(); }
+  Term GetLoggedTerm() const override { return state_->GetLoggedTerm(); }
   SnapshotVersion GetCommitVersion() const override { return state_->GetKnownVersion(); }
   TimePoint GetManagerReplyTime() const override {
     return primary_ ? primary_->GetManagerReplyTime() : TimePoint::min();

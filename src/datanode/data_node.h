@@ -32,6 +32,8 @@ class DataNode {
   // The last one that the group has logged in the current term, or 0.
   virtual HistoryId GetHistoryId() const = 0;
   virtual HistoryId GetLastHistoryId() const = 0;  // The same for any term.
+  // The last term whose registration the group has logged, or 0.
+  virtual Term GetLoggedTerm() const = 0;
   // Of the last commit of any group that this group has logged.
   virtual SnapshotVersion GetCommitVersion() const = 0;
   // Of the managers' last reply to this member as the current primary, or TimePoint::min().

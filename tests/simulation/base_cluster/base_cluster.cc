@@ -126,6 +126,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
         std::bind_front(&DataNode::GetHistoryId, application->node.get());
     node_options.archive.get_last_history_id =
         std::bind_front(&DataNode::GetLastHistoryId, application->node.get());
+    node_options.archive.get_logged_term =
+        std::bind_front(&DataNode::GetLoggedTerm, application->node.get());
     node_options.archive.get_commit_version =
         std::bind_front(&DataNode::GetCommitVersion, application->node.get());
     node_options.archive.get_manager_reply_time =

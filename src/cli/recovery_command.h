@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/cluster_commands.h"
+
+namespace snapshard::cli {
+
+// `snapshard cluster recover-group`.
+Status RecoverGroup(const ClusterOptions& options);
+
+}  // namespace snapshard::cli

@@ -1,0 +1,137 @@
+"""`cluster recover-group`, after two members of a group have lost their data."""
+
+import contextlib
+import csv
+import re
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+
+from support.archive import Archive, enable_archive, read_transaction_id, read_transfer_ids
+from support.cluster import BINARY, wait_until
+from support.wallet import create_accounts
+
+HOST_ARGUMENTS = ["--hosts", "127.0.0.1,127.0.0.1"]
+LOST_MEMBERS = ["data-1-0", "data-1-1"]
+SURVIVOR = "data-1-2"
+
+
+@pytest.fixture
+def archive(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return Archive(tmp_path / "archive")
+
+
+@pytest.fixture
+def cluster(start_cluster, archive):
+    cluster = start_cluster(coordinators=1)
+    enable_archive(cluster, archive.location)
+    create_accounts(cluster.connect())
+    archive.wait_until_archived()
+    cluster.wait_until_recovered()
+    return cluster
+
+
+def commit_transfer(cluster, transfer_id):
+    """It writes on both groups. Returns its transaction ID."""
+    while True:
+        with (contextlib.suppress(psycopg.errors.SerializationFailure),
+              cluster.connect() as connection, connection.transaction()):
+            connection.execute("UPDATE accounts SET balance = balance + id * 2 - 19 WHERE id < 20")
+            connection.execute("INSERT INTO transfers VALUES (%s)", [transfer_id])
+            return read_transaction_id(connection)
+
+
+def destroy_members(cluster, names):
+    cluster.kill(*names)
+    for name in names:
+        shutil.rmtree(cluster.directory / "data" / name)
+
+
+def check_recovery(cluster, archive, expected_ids, tmp_path):
+    cluster.run("up")
+    commit_transfer(cluster, 99)
+    assert read_transfer_ids(cluster) == expected_ids | {99}
+    cluster.run("verify")
+    archive.wait_until_archived()
+    assert "The archive is intact" in archive.run("check").stdout
+    with archive.restore(tmp_path / "restored", "--latest") as restored:
+        assert read_transfer_ids(restored) == expected_ids | {99}
+
+
+def test_the_archive_completes_a_survivor_that_lags(cluster, archive, tmp_path):
+    assert "is running" in cluster.run("recover-group", SURVIVOR, check=False).stderr
+    cluster.run("stop", SURVIVOR)
+    commit_transfer(cluster, 1)
+    archive.wait_until_archived()
+    destroy_members(cluster, LOST_MEMBERS)
+    cluster.run("start", SURVIVOR)
+
+    config_text = cluster.config_file.read_text()
+    command = [BINARY, "cluster", "recover-group", "--dir", cluster.directory, SURVIVOR,
+               *HOST_ARGUMENTS]
+    refusal = subprocess.run(command, input="no\n", capture_output=True, text=True, check=False)
+    assert refusal.returncode == 1 and "the cluster is unchanged" in refusal.stderr
+    assert cluster.config_file.read_text() == config_text and cluster.get_node(SURVIVOR)["pid"]
+    output = subprocess.check_output(command, input="yes\n", text=True)
+    assert re.search(f"{SURVIVOR} keeps its files, and the archive adds [1-9]", output)
+    check_recovery(cluster, archive, {1}, tmp_path)
+
+
+def test_a_base_backup_replaces_a_group_that_has_lost_all_members(cluster, archive, tmp_path):
+    commit_transfer(cluster, 1)
+    archive.run("backup")
+    commit_transfer(cluster, 2)
+    archive.wait_until_archived()
+    destroy_members(cluster, [*LOST_MEMBERS, SURVIVOR])
+    output = cluster.run("recover-group", SURVIVOR, *HOST_ARGUMENTS, "--yes").stdout
+    assert re.search(r"Base backup [1-9]\d* replaces", output)
+    check_recovery(cluster, archive, {1, 2}, tmp_path)
+
+
+def test_it_repairs_a_group_that_has_elected_the_lagging_survivor(cluster, archive, tmp_path):
+    cluster.run("stop", SURVIVOR)
+    commit_transfer(cluster, 1)
+    archive.wait_until_archived()
+    destroy_members(cluster, LOST_MEMBERS)
+    cluster.run("up", "--timeout", 0, check=False)
+    wait_until(lambda: any("has lost committed writes" in cluster.read_log(name)
+                           for name in [*LOST_MEMBERS, SURVIVOR]))
+    for name in LOST_MEMBERS:
+        cluster.run("stop", "--force", name, check=False)
+        shutil.rmtree(cluster.directory / "data" / name)
+    cluster.run("recover-group", SURVIVOR, *HOST_ARGUMENTS, "--yes")
+    check_recovery(cluster, archive, {1}, tmp_path)
+
+
+@pytest.mark.parametrize("group_name", ["data-1", "manager"])
+def test_it_names_the_commits_that_no_copy_has(cluster, archive, tmp_path, group_name):
+    *lost_members, survivor = [f"{group_name}-{index}" for index in range(3)]
+    commit_transfer(cluster, 1)
+    archive.wait_until_archived()
+    cluster.run("stop", survivor)
+    [log_directory] = archive.location.glob(f"*/{group_name}/log")
+    archived_paths = set(log_directory.iterdir())
+    head = log_directory.with_name("head").read_bytes()
+    lost_ids = {commit_transfer(cluster, transfer_id) for transfer_id in (2, 3)}
+    wait_until(lambda: cluster.get_metrics(cluster.wait_for_primary(0)["name"])
+               ["snapshard_data_prepared_transactions"] == 0)
+    archive.wait_until_archived()
+    destroy_members(cluster, lost_members)
+    # As if the group's last uploads had not finished.
+    for path in set(log_directory.iterdir()) - archived_paths:
+        path.unlink()
+    log_directory.with_name("head").write_bytes(head)
+
+    config_text = cluster.config_file.read_text()
+    result = cluster.run("recover-group", survivor, *HOST_ARGUMENTS, "--yes", check=False)
+    assert result.returncode == 1 and "the cluster is unchanged" in result.stderr, result
+    assert cluster.config_file.read_text() == config_text
+    with (cluster.directory / "lost-commits.csv").open() as file:
+        assert {int(row["transaction_id"]) for row in csv.DictReader(file)} == lost_ids
+    with archive.restore(tmp_path / "restored", "--time",
+                         re.search(r"--time (\S+)", result.stdout)[1]) as restored:
+        assert read_transfer_ids(restored) == {1}
+        assert read_transaction_id(restored.connect()) > max(lost_ids)
