@@ -51,19 +51,28 @@ Result<manager::ManagerState> VisitRecordedCommits(const GroupArchive& archive,
   return state;
 }
 
-// Adds the decisions to commit after `cut` whose transactions have not finished in `state`.
-Status AddLaterDecisions(const GroupArchive& archive, LogCut cut,
-                         const manager::ManagerState& state, CommitMap& commits) {
+// Updates `commits` by the records after `cut` of the transactions that `state` has not finished.
+Status AddLaterRecords(const GroupArchive& archive, LogCut cut, const manager::ManagerState& state,
+                       CommitMap& commits) {
+  const auto add_record = [&](TransactionId id, bool is_commit) {
+    if (id < state.GetXmax() && !state.IsInFlight(id)) return;
+    LostCommit& commit = commits.try_emplace(id, LostCommit{id, false}).first->second;
+    commit.is_outcome_known |= is_commit;
+    if (commit.groups.empty() || commit.groups.back() != archive.GetGroup())
+      commit.groups.push_back(archive.GetGroup());
+  };
+  const Overloaded visit_record{
+      [&](const datanode::PrepareRecord& record) { add_record(record.transaction_id, false); },
+      [&](const datanode::SpillRecord& record) { add_record(record.transaction_id, false); },
+      [&](const datanode::DecisionRecord& record) {
+        if (record.is_committed) add_record(record.transaction_id, true);
+      },
+      [](const auto& /*record*/) {}};
   ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, cut.last_index));
   while (reader.GetIndex() < reader.GetEndIndex()) {
     ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
-    VisitRecords<datanode::LogRecord>(payload, [&](const datanode::LogRecord& record) {
-      const auto* decision = std::get_if<datanode::DecisionRecord>(&record);
-      if (decision == nullptr || !decision->is_committed) return;
-      const TransactionId id = decision->transaction_id;
-      if (id < state.GetXmax() && !state.IsInFlight(id)) return;
-      commits.try_emplace(id, LostCommit{id}).first->second.groups.push_back(archive.GetGroup());
-    });
+    VisitRecords<datanode::LogRecord>(
+        payload, [&](const datanode::LogRecord& record) { std::visit(visit_record, record); });
   }
   return {};
 }
@@ -75,10 +84,13 @@ Status VisitLostCommits(const GroupArchive& manager_archive, const RestorePlan& 
   ASSIGN_OR_RETURN(const manager::ManagerState state,
                    VisitRecordedCommits(manager_archive, plan, visit));
   CommitMap commits;
+  // Their writes may precede the cut.
+  const Snapshot snapshot = state.BuildSnapshot();
+  for (const TransactionId id : snapshot.ListInFlightIds()) commits[id] = {id, false};
   for (size_t group = 0; group < plan.group_cuts.size(); ++group) {
     RETURN_IF_ERROR(
-        AddLaterDecisions(manager_archive.GetDataArchive(group, plan.group_incarnations[group]),
-                          plan.group_cuts[group], state, commits));
+        AddLaterRecords(manager_archive.GetDataArchive(group, plan.group_incarnations[group]),
+                        plan.group_cuts[group], state, commits));
   }
   for (const auto& [id, commit] : commits) RETURN_IF_ERROR(visit(commit));
   return {};

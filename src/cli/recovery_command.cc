@@ -36,16 +36,21 @@ ReplicationOptions BuildReplicationOptions(const Config& config, NodeId survivor
   return options;
 }
 
+Task<Status> StoreResult(Result<GroupRecoveryPlan> result, GroupRecoveryPlan& plan) {
+  CO_ASSIGN_OR_RETURN(plan, std::move(result));
+  co_return Status();
+}
+
 Result<uint64_t> WriteLostCommits(const GroupArchive& manager_archive,
                                   const archive::RestorePlan& plan, const Path& path) {
   std::ofstream file(path);
-  file << "transaction_id,commit_time,groups\n";
+  file << "transaction_id,outcome,commit_time,groups\n";
   uint64_t commit_count = 0;
   RETURN_IF_ERROR(VisitLostCommits(manager_archive, plan, [&](const archive::LostCommit& commit) {
     ++commit_count;
-    file << fmt::format("{},{},{}\n", commit.transaction_id,
-                        commit.time ? archive::FormatTimestamp(*commit.time) : "",
-                        fmt::join(commit.groups, " "));
+    file << fmt::format(
+        "{},{},{},{}\n", commit.transaction_id, commit.is_outcome_known ? "committed" : "unknown",
+        commit.time ? archive::FormatTimestamp(*commit.time) : "", fmt::join(commit.groups, " "));
     return Status();
   }));
   if (!file.flush()) return MakeError(sql_state::kIoError, "could not write {}", path.string());
@@ -67,7 +72,7 @@ Status ReportLoss(const Config& config, archive::ObjectStore* store, std::string
   fmt::print(
       "This restores a new cluster with whole transactions, and with new transaction IDs:\n"
       "  snapshard archive restore {} --cluster-id {:016x} --time {} --dir DIRECTORY\n"
-      "It omits the {} commits in {}, and any that no group has archived.\n",
+      "It omits the {} transactions in {}, and any that no group has archived.\n",
       config.archive_location, config.cluster_id, archive::FormatTimestamp(*target.time),
       commit_count, path.string());
   return MakeError(sql_state::kDataCorrupted, "{}; the cluster is unchanged", reason);
@@ -142,12 +147,12 @@ Status RebuildSurvivor(const ClusterOptions& options, const Config& config,
   const GroupArchive* archive = group_archive ? &*group_archive : nullptr;
   ReplicationOptions replication_options = BuildReplicationOptions(config, survivor);
   GroupRecoveryPlan plan;
-  RETURN_IF_ERROR(RunOnMember(
-      config, survivor, [&](NodeEnvironment& environment, auto& open_store) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(plan, PlanGroupRecovery(environment, replication_options, open_store,
-                                                    archive, requirement));
-        co_return Status();
-      }));
+  const auto build_plan = [&](NodeEnvironment& environment, KeyValueStoreFactory& open_store) {
+    return StoreResult(
+        PlanGroupRecovery(environment, replication_options, open_store, archive, requirement),
+        plan);
+  };
+  RETURN_IF_ERROR(RunOnMember(config, survivor, build_plan));
   if (!plan.has_committed_writes) {
     return ReportLoss(
         config, store,

@@ -28,6 +28,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(500);
+constexpr Duration kPrimarySearchInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartDelay = std::chrono::seconds(2);
 constexpr Duration kStoreSizeInterval = std::chrono::seconds(10);
 
@@ -86,7 +87,8 @@ class HostAgent {
       LogChange("reload the nodes", ReloadNodes());
       for (const NodeId node_id : config_.GetNodes())
         LogChange("update " + node_id.GetName(), UpdateNode(node_id));
-      client_.Wait(kReportInterval);
+      const bool awaits_primary = !stopped_members_.empty() && !reply_.is_from_primary;
+      client_.Wait(awaits_primary ? kPrimarySearchInterval : kReportInterval);
     }
   }
 

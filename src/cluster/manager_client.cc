@@ -7,6 +7,8 @@ namespace snapshard::cluster {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+// Each request to a silent host takes kRequestTimeout.
+constexpr Duration kRetryDelay = std::chrono::seconds(5);
 
 Task<bool> SleepFor(EventLoop& loop, Duration duration) {
   co_await Sleep(loop, duration);
@@ -17,7 +19,10 @@ Task<bool> SleepFor(EventLoop& loop, Duration duration) {
 
 void ManagerClient::SwitchMember() {
   client_.reset();
-  member_.index = (member_.index + 1) % kMemberCount;
+  const auto get_retry_time = [this](int offset) {
+    return std::max(retry_times_[(member_.index + offset) % kMemberCount], loop_->GetTime());
+  };
+  member_.index = (member_.index + (get_retry_time(2) < get_retry_time(1) ? 2 : 1)) % kMemberCount;
 }
 
 void ManagerClient::Wait(Duration duration) { RunUntilDone(*loop_, SleepFor(*loop_, duration)); }
@@ -28,6 +33,7 @@ Result<std::string> ManagerClient::SendToPrimary(const Config& config,
   for (int attempt = 0; attempt < kMemberCount; ++attempt) {
     Result<std::string> reply = SendToMember(config, request);
     if (reply.IsOk()) return reply;
+    retry_times_[member_.index] = loop_->GetTime() + kRetryDelay;
     SwitchMember();
     status = reply.GetStatus();
     if (status.HasCode(sql_state::kFeatureNotSupported)) return status;

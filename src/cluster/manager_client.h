@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -18,7 +19,7 @@ class ManagerClient {
     return Decode<Reply>(bytes);
   }
 
-  // The next request goes to another manager first.
+  // The next request goes to another manager first, if possible not to one that has just failed.
   void SwitchMember();
   // Keeps the link alive meanwhile.
   void Wait(Duration duration);
@@ -31,6 +32,7 @@ class ManagerClient {
   const std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   NodeId member_{.role = NodeRole::kManager};
   std::unique_ptr<AdministrationClient> client_;
+  std::array<TimePoint, kMemberCount> retry_times_{};
 };
 
 }  // namespace snapshard::cluster

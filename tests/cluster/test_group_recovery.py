@@ -109,15 +109,13 @@ def test_it_repairs_a_group_that_has_elected_the_lagging_survivor(cluster, archi
 @pytest.mark.parametrize("group_name", ["data-1", "manager"])
 def test_it_names_the_commits_that_no_copy_has(cluster, archive, tmp_path, group_name):
     *lost_members, survivor = [f"{group_name}-{index}" for index in range(3)]
-    commit_transfer(cluster, 1)
+    kept_id = commit_transfer(cluster, 1)
     archive.wait_until_archived()
     cluster.run("stop", survivor)
     [log_directory] = archive.location.glob(f"*/{group_name}/log")
     archived_paths = set(log_directory.iterdir())
     head = log_directory.with_name("head").read_bytes()
     lost_ids = {commit_transfer(cluster, transfer_id) for transfer_id in (2, 3)}
-    wait_until(lambda: cluster.get_metrics(cluster.wait_for_primary(0)["name"])
-               ["snapshard_data_prepared_transactions"] == 0)
     archive.wait_until_archived()
     destroy_members(cluster, lost_members)
     # As if the group's last uploads had not finished.
@@ -130,7 +128,11 @@ def test_it_names_the_commits_that_no_copy_has(cluster, archive, tmp_path, group
     assert result.returncode == 1 and "the cluster is unchanged" in result.stderr, result
     assert cluster.config_file.read_text() == config_text
     with (cluster.directory / "lost-commits.csv").open() as file:
-        assert {int(row["transaction_id"]) for row in csv.DictReader(file)} == lost_ids
+        outcomes = {int(row["transaction_id"]): row["outcome"] for row in csv.DictReader(file)}
+    committed_ids = {key for key, outcome in outcomes.items() if outcome == "committed"}
+    assert committed_ids <= lost_ids <= outcomes.keys() and kept_id not in outcomes
+    # Without the managers' log, a commit is unknown until a group has logged its decision.
+    assert committed_ids == lost_ids or group_name == "manager"
     with archive.restore(tmp_path / "restored", "--time",
                          re.search(r"--time (\S+)", result.stdout)[1]) as restored:
         assert read_transfer_ids(restored) == {1}
