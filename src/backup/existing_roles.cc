@@ -14,7 +14,8 @@ namespace {
 std::string ParseSubject(const std::string& statement) {
   static const RE2 kPattern(
       fmt::format("^(?:ALTER ROLE ((?:ALL|CURRENT_USER) SET {0}) |CREATE ROLE ({0}) |"
-                  "ALTER ROLE ({0}) (?:SET |LOGIN$|CREATEDB$)|GRANT {0} TO ({0})$)",
+                  "ALTER ROLE ({0}) (?:SET |LOGIN$|CREATEDB$|CONNECTION LIMIT |VALID UNTIL )|GRANT "
+                  "{0} TO ({0})$)",
                   kDumpedNamePattern),
       RE2::Latin1);
   std::string setting;
@@ -85,7 +86,7 @@ bool ExistingRoles::AffectsOtherDatabases(const std::string& statement) const {
   std::string parent_role;
   return RE2::PartialMatch(statement, kAlterationPattern) ||
          (RE2::FullMatch(statement, kMembershipPattern, &parent_role) &&
-          subjects_.contains(parent_role));
+          (subjects_.contains(parent_role) || parent_role.starts_with("pg_")));
 }
 
 }  // namespace snapshard::backup

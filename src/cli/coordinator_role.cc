@@ -35,6 +35,20 @@ Task<std::vector<NodeDescription>> DescribeNodes(SystemEventLoop& loop,
   co_return nodes;
 }
 
+Result<CertificateUse> ParseCertificateUse(const cluster::Config& config) {
+  const std::string& method = config.client_authentication;
+  if (config.client_ca_file.empty()) {
+    if (method.empty() || method == "password") return CertificateUse::kIgnored;
+  } else if (method == "password_or_certificate") {
+    return CertificateUse::kSufficient;
+  } else if (method == "password_and_certificate") {
+    return CertificateUse::kRequired;
+  }
+  return MakeError(sql_state::kConfigFileError,
+                   "client_authentication must be password_or_certificate or "
+                   "password_and_certificate with a client_ca_file, and password without one");
+}
+
 Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_id) {
   ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
   ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
@@ -42,6 +56,10 @@ Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_i
   ASSIGN_OR_RETURN(TlsContext tls_context,
                    TlsContext::CreateServer(config.ResolvePath(config.certificate_file), key_file));
   RETURN_IF_ERROR(CheckSecretFileAccess(config, key_file));
+  ASSIGN_OR_RETURN(const CertificateUse certificate_use, ParseCertificateUse(config));
+  if (certificate_use != CertificateUse::kIgnored)
+    RETURN_IF_ERROR(
+        tls_context.RequestClientCertificates(config.ResolvePath(config.client_ca_file)));
   const auto node = config.nodes.find(node_id);  // A reloaded file may have removed it.
   const bool is_on_loopback = node != config.nodes.end() && IsLoopbackHost(node->second.host);
   // The salt is the same on all coordinators of a cluster, so a client can cache its derived keys.
@@ -51,6 +69,8 @@ Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_i
       .tls_context = std::move(tls_context),
       .requires_tls = config.require_client_tls,
       .allows_loopback_plaintext = config.allow_loopback_plaintext.value_or(is_on_loopback),
+      .certificate_use = certificate_use,
+      .login_delay = std::chrono::milliseconds(config.login_delay_ms),
       .unknown_role_salt_key = ComputeHmac(cluster_key, "SCRAM salts of unknown roles")};
 }
 

@@ -45,6 +45,8 @@ void VisitSettings(auto& config, auto visit) {
   visit("second_standby_wait_ms", config.second_standby_wait_ms, 0, 1000);
   visit("slow_statement_ms", config.slow_statement_ms, 0, kMaxDurationMs);
   visit("audit_events", config.audit_events);
+  visit("client_ca_file", config.client_ca_file);
+  visit("client_authentication", config.client_authentication);
   visit("drain_timeout_ms", config.drain_timeout_ms, 0, kMaxDurationMs);
   visit("archive_location", config.archive_location);
   visit("archive_credentials_file", config.archive_credentials_file);
@@ -290,6 +292,8 @@ std::string FormatSettings(const Config& config) {
     text += fmt::format("replacement_delay_s = {}\n", config.replacement_delay_s);
   if (config.voter_removal_delay_s != Config().voter_removal_delay_s)
     text += fmt::format("voter_removal_delay_s = {}\n", config.voter_removal_delay_s);
+  if (config.login_delay_ms != Config().login_delay_ms)
+    text += fmt::format("login_delay_ms = {}\n", config.login_delay_ms);
   if (config.seeding_mb_per_s != Config().seeding_mb_per_s)
     text += fmt::format("seeding_mb_per_s = {}\n", config.seeding_mb_per_s);
   return text;
@@ -321,6 +325,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   reader.Read("initial_group_count", config.initial_group_count, 0, kMaxGroupCount);
   reader.Read("voter_removal_delay_s", config.voter_removal_delay_s, 1, 86'400);
   reader.Read("replacement_delay_s", config.replacement_delay_s, 0, 1 << 25);
+  reader.Read("login_delay_ms", config.login_delay_ms, 0, 30'000);
   reader.Read("seeding_mb_per_s", config.seeding_mb_per_s, 1, 1 << 16);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
   if (const Status status = CheckName(config.database_name); !status.IsOk()) {

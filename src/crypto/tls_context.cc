@@ -83,6 +83,17 @@ Result<TlsContext> TlsContext::CreateVerifyingClient(const Path& root_certificat
 
 void TlsContext::RequireTls13() { RaiseMinVersion(context_.get(), TLS1_3_VERSION); }
 
+Status TlsContext::RequestClientCertificates(const Path& root_certificate_file) {
+  if (SSL_CTX_load_verify_file(context_.get(), root_certificate_file.c_str()) != 1)
+    return MakeLoadError("client root certificate", root_certificate_file);
+  SSL_CTX_set_client_CA_list(context_.get(),
+                             SSL_load_client_CA_file(root_certificate_file.c_str()));
+  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+  // The server would otherwise send these authorities as part of its own chain.
+  SSL_CTX_set_mode(context_.get(), SSL_MODE_NO_AUTO_CHAIN);
+  return {};
+}
+
 TlsContext TlsContext::CreateWithSharedKey(TlsRole role, std::string key) {
   // Each link has its own key, so the key belongs to the session and one context serves them all.
   static const std::shared_ptr<SSL_CTX> shared_context = [] {

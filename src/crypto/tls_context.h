@@ -29,6 +29,9 @@ class TlsContext {
 
   // Requires: no session uses the context yet.
   void RequireTls13();
+  // Makes a server ask for a certificate. A client may present none, but the handshake fails for
+  // one that the authorities of the PEM file have not issued. Requires: as for RequireTls13().
+  Status RequestClientCertificates(const Path& root_certificate_file);
 
   // A server's tls-server-end-point data (RFC 5929), for SCRAM-SHA-256-PLUS. Empty if the
   // certificate's signature algorithm defines none.

@@ -125,6 +125,21 @@ std::string TlsSession::GetPeerChannelBinding() const {
   return certificate == nullptr ? "" : TlsContext::ComputeChannelBinding(*certificate);
 }
 
+std::string TlsSession::GetPeerCommonName() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  if (certificate == nullptr || SSL_get_verify_result(ssl_.get()) != X509_V_OK) return "";
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return "";
+  unsigned char* bytes = nullptr;
+  const int size =
+      ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  if (size < 0) return "";
+  std::string name(bytes, bytes + size);
+  OPENSSL_free(bytes);
+  return name;
+}
+
 void TlsSession::Close() {
   if (SSL_is_init_finished(ssl_.get()) == 1) SSL_shutdown(ssl_.get());
 }

@@ -35,6 +35,8 @@ class TlsSession {
   bool IsInCertificateHandshake() const;
   // The tls-server-end-point data of the peer's certificate. Empty if there is none.
   std::string GetPeerChannelBinding() const;
+  // The common name of the peer's verified certificate. Empty unless it has exactly one.
+  std::string GetPeerCommonName() const;
   // Replaces the constructor's `output`.
   void SetOutput(std::string& output) { output_ = &output; }
 

@@ -77,6 +77,8 @@ class ByteStream : public PausableStream {
   virtual void StartTls(const TlsContext& context) = 0;
   // For a client after the TLS handshake: the server's tls-server-end-point data, or nothing.
   virtual std::string GetPeerChannelBinding() const { return {}; }
+  // For a server after the TLS handshake: as TlsSession::GetPeerCommonName().
+  virtual std::string GetPeerCommonName() const { return {}; }
 };
 
 }  // namespace snapshard

@@ -147,6 +147,7 @@ class TcpStream final : public ByteStream,
     ScheduleOutput();
   }
 
+  std::string GetPeerCommonName() const override { return tls_ ? tls_->GetPeerCommonName() : ""; }
   std::string GetPeerChannelBinding() const override {
     return tls_ ? tls_->GetPeerChannelBinding() : "";
   }

@@ -106,8 +106,8 @@ def test_a_ledger_moves_in_and_back_while_each_step_is_interrupted(tmp_path, ser
     cluster = start_cluster()
     with contextlib.closing(Migration(tmp_path, server, cluster)) as migration:
         target_url = migration.target_urls[1]
-        migration.query_source(SCHEMA + "; GRANT SELECT (id) ON checked TO PUBLIC")
-        assert "unsupported: GRANT SELECT(id)" in migration.assess(check=False).stdout
+        migration.query_source(SCHEMA + "; REVOKE USAGE ON LANGUAGE sql FROM PUBLIC")
+        assert "unsupported: REVOKE ALL ON LANGUAGE" in migration.assess(check=False).stdout
         migration.add_replacement(BLOCKING_TRIGGER)
         migration.run("assess")
         with run_ledger_load(migration.source_url, migration.target_urls) as load:

@@ -27,6 +27,15 @@ Error MakeTooManyClientsError() {
   return MakeError(sql_state::kTooManyConnections, "sorry, too many clients already");
 }
 
+// A session counts before it checks its own limits, so concurrent logins cannot exceed one.
+bool IsCountedSession(const SessionRequest& request, const SessionState& state) {
+  const ObjectId role_id = state.roles.GetLoginRoleId();
+  if (!state.connection.IsOpen() || (role_id == 0 && !state.identity.is_authenticated))
+    return false;
+  return request.role_id ? request.role_id == role_id
+                         : request.database_id == state.block.GetDatabaseId();
+}
+
 void RegisterSessionObjects() {
   RegisterSessionFunctions();
   RegisterSizeFunctions();
@@ -115,7 +124,9 @@ void SessionServer::RemoveSessions() {
 SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
   using Kind = SessionRequest::Kind;
   const auto is_permitted = [&](const SessionState& state) {
-    return request.is_superuser || request.role_id == state.roles.GetLoginRoleId();
+    const ObjectId role_id = state.roles.GetLoginRoleId();
+    return request.is_superuser || request.role_id == role_id ||
+           std::ranges::count(request.signalable_role_ids, role_id) > 0;
   };
   SessionReply reply;
   if (request.kind == Kind::kListStatements)
@@ -139,6 +150,12 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
   }
   if (request.kind == Kind::kNotify) {
     host_.GetNotificationHub().Publish(request);
+    return reply;
+  }
+  if (request.kind == Kind::kCountSessions) {
+    reply.session_count = std::ranges::count_if(sessions_, [&](const auto& entry) {
+      return IsCountedSession(request, entry.second->GetState());
+    });
     return reply;
   }
   if (request.kind == Kind::kList) {

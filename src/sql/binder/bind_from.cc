@@ -4,6 +4,7 @@
 #include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/binder/text_views.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
@@ -182,8 +183,10 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is an index", relation.GetName());
   }
   const OwnedObject& object = relation.GetOwnedObject();
-  RETURN_IF_ERROR(
-      CheckPrivilege(catalog_, *access_, object, kSelectPrivilege, relation.GetKindName()));
+  const Status denial =
+      CheckPrivilege(catalog_, *access_, object, kSelectPrivilege, relation.GetKindName());
+  if (!denial.IsOk() && !HasAnyColumnPrivilege(catalog_, *access_, relation, kSelectPrivilege))
+    return denial;
   output.level = scope.level;
   if (relation.table != nullptr) {
     TableReference table = MakeTableReference(scope, object.id, alias);
@@ -219,10 +222,13 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     ColumnInfo& info = columns_[output.columns[index].expression->index];
     info.table_id = object.id;
     info.column_number = static_cast<int16_t>(index + 1);
+    if (!denial.IsOk() &&
+        !HasColumnPrivilege(catalog_, *access_, relation, index, kSelectPrivilege))
+      denied_columns_.emplace(output.columns[index].expression->index, denial);
     if (object.id < kFirstNonCatalogId || object.schema_id == kInformationSchemaId)
       output.columns[index].collation = {Collation::Id::kC};
   }
-  if (!HasPrivilege(catalog_, *access_, object, kUpdatePrivilege)) {
+  if (!HasAnyColumnPrivilege(catalog_, *access_, relation, kUpdatePrivilege)) {
     for (LockableTable& table : output.lock_info.tables) table.is_permitted = false;
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
@@ -149,6 +150,12 @@ Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQ
   } else {
     RETURN_IF_ERROR(BindInsertQuery(scope, node, table, positions, insert->values, output.plan));
   }
+  // Without a list of columns, the statement may supply only the first ones.
+  if (node.columns.empty())
+    std::erase_if(positions,
+                  [&](ColumnPosition index) { return insert->values[index] == nullptr; });
+  RETURN_IF_ERROR(
+      CheckColumnPrivileges(catalog_, *access_, {.table = &table}, positions, kInsertPrivilege));
   RETURN_IF_ERROR(CompleteRow(scope, table, insert->values, output.plan));
   if (node.on_conflict != nullptr) {
     ASSIGN_OR_RETURN(insert->on_conflict, BindOnConflict(scope, *node.on_conflict, insert->target));
@@ -293,7 +300,6 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
   }
   ASSIGN_OR_RETURN(result.arbiter_indexes, std::move(arbiters));
   if (!node.assignments.empty()) {
-    RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kUpdatePrivilege, "table"));
     AddTargetRange(scope, excluded);
     ASSIGN_OR_RETURN(result.assignments, BindAssignments(scope, existing, node.assignments));
     ASSIGN_OR_RETURN(result.condition, BindCondition(scope, {"WHERE"}, node.where));
@@ -315,7 +321,9 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
         std::ranges::find(table.indexes, node.constraint_name, &IndexDefinition::name);
     if (index != table.indexes.end() && index->constraint != IndexConstraint::kNone &&
         index->state == BuildState::kValid) {
-      RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kSelectPrivilege, "table"));
+      for (const IndexKey& key : index->keys)
+        RecordUse(SubstituteColumns(key.expression, statement_.MakeReferences(existing.columns)),
+                  0);
       return CheckArbiters(table, {index->id});
     }
     return MakeError(sql_state::kUndefinedObject,
@@ -411,6 +419,8 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   ASSIGN_OR_RETURN(insert.target,
                    BindTarget(scope, {.table = copy.table}, kInsertPrivilege, copy.is_backup));
   ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*insert.target.table, copy));
+  RETURN_IF_ERROR(CheckColumnPrivileges(catalog_, *access_, {.table = insert.target.table.get()},
+                                        positions, kInsertPrivilege));
   RETURN_IF_ERROR(CheckRowSecurityIsAllowed(*insert.target.table));
   if (IsSubjectToRowSecurity(*insert.target.table))
     return MakeError(sql_state::kFeatureNotSupported,

@@ -157,6 +157,8 @@ Status StatementBinder::BindMergeAction(Scope& scope, const ast::Merge& node, si
       copies[column] =
           AddColumn(scope, statement_.columns[column].name, statement_.columns[column].type);
       CopyOrigin(column, columns_.back());
+      if (const auto entry = denied_columns_.find(column); entry != denied_columns_.end())
+        denied_columns_.emplace(copies[column]->index, Status(entry->second));
     }
     scan.columns.push_back(copies[column]->index);
   }

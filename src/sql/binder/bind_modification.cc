@@ -5,6 +5,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/triggers.h"
 
@@ -64,7 +65,7 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
                      relation.GetName());
   }
   RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
-  RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
+  RETURN_IF_ERROR(CheckAnyColumnPrivilege(catalog_, *access_, relation, privilege));
   TableReference target = MakeTableReference(scope, relation.GetId(),
                                              node.alias.empty() ? node.table.name : node.alias);
   if (access_->is_replica_session)
@@ -82,8 +83,12 @@ void StatementBinder::AddTargetRange(Scope& scope, const TableReference& target)
 
 Status StatementBinder::CheckTargetReads(const TableDefinition& table,
                                          std::span<const ColumnId> columns) const {
-  const Status status = CheckPrivilege(catalog_, *access_, table, kSelectPrivilege, "table");
-  return !status.IsOk() && IsAnyUsed(columns) ? status : Status();
+  if (HasPrivilege(catalog_, *access_, table, kSelectPrivilege)) return {};
+  std::vector<ColumnPosition> positions;
+  for (ColumnPosition position = 0; position < columns.size(); ++position) {
+    if (IsAnyUsed(columns.subspan(position, 1))) positions.push_back(position);
+  }
+  return CheckColumnPrivileges(catalog_, *access_, {.table = &table}, positions, kSelectPrivilege);
 }
 
 Status StatementBinder::BindTargetRows(Scope& scope, const TableReference& target,
@@ -187,6 +192,8 @@ Result<std::vector<Assignment>> StatementBinder::BindAssignments(
                          column.name);
       }
       is_assigned[position] = true;
+      RETURN_IF_ERROR(CheckColumnPrivileges(catalog_, *access_, {.table = &table}, {&position, 1},
+                                            kUpdatePrivilege));
       if (values[index] != nullptr &&
           (column.is_generated || column.identity == IdentityKind::kAlways)) {
         return MakeError(sql_state::kGeneratedAlways,

@@ -64,6 +64,7 @@ Result<BindResult> StatementBinder::BindStatement(const ast::Query& query) {
 
 Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind command,
                                            bool returns_rows) {
+  RETURN_IF_ERROR(column_denial_);
   RETURN_IF_ERROR(Materialize(Scope(nullptr), query));
   for (size_t index = 0; index < statement_.parameter_types.size(); ++index) {
     if (!statement_.parameter_types[index].Is(TypeId::kUnknown)) continue;
@@ -115,7 +116,10 @@ Result<BindResult> StatementBinder::BindCopy(const ast::Copy& copy) {
   BoundQuery scan;
   RETURN_IF_ERROR(ScanRelation(scope, relation, copy.table.name, scan));
   const NamedExpressions all_columns = std::exchange(scan.columns, {});
-  for (const ColumnPosition position : positions) scan.columns.push_back(all_columns[position]);
+  for (const ColumnPosition position : positions) {
+    scan.columns.push_back(all_columns[position]);
+    RecordUse(scan.columns.back().expression, 0);
+  }
   return Finish(scan, CommandKind::kSelect, true);
 }
 
@@ -241,7 +245,11 @@ Status StatementBinder::Materialize(const Scope& scope, BoundQuery& query) {
 
 void StatementBinder::RecordUse(const ExpressionPtr& expression, ast::Position position) {
   VisitExpression(*expression, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::kColumn) references_.push_back({node.index, position});
+    if (node.kind != ExpressionKind::kColumn) return;
+    references_.push_back({node.index, position});
+    if (const auto entry = denied_columns_.find(node.index);
+        entry != denied_columns_.end() && column_denial_.IsOk())
+      column_denial_ = entry->second;
   });
 }
 

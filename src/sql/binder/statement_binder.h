@@ -500,6 +500,9 @@ class StatementBinder {
   std::vector<ObjectId> cast_domain_ids_;
   std::vector<ObjectId> function_grant_ids_;
   std::vector<RelationUse> relation_uses_;
+  // The scanned columns that the role may not read, each with the error of its use.
+  HashMap<ColumnId, Status> denied_columns_;
+  Status column_denial_;  // That of the first such use. Finish() returns it.
   BoundStatement statement_;
   ExpressionResolver resolver_;
   std::vector<ColumnInfo> columns_;

@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/stored_calls.h"
@@ -39,10 +40,15 @@ std::string EncodeBuiltInSchema(ObjectId id, std::string name) {
 
 // These exist unless the image has another definition for their ID.
 const std::map<ObjectId, std::string>& GetBuiltInDefinitions() {
-  static const std::map<ObjectId, std::string> kDefinitions = {
-      {kSystemSchemaId, EncodeBuiltInSchema(kSystemSchemaId, "pg_catalog")},
-      {kPublicSchemaId, EncodeBuiltInSchema(kPublicSchemaId, "public")},
-      {kInformationSchemaId, EncodeBuiltInSchema(kInformationSchemaId, "information_schema")}};
+  static const auto kDefinitions = [] {
+    std::map<ObjectId, std::string> definitions = {
+        {kSystemSchemaId, EncodeBuiltInSchema(kSystemSchemaId, "pg_catalog")},
+        {kPublicSchemaId, EncodeBuiltInSchema(kPublicSchemaId, "public")},
+        {kInformationSchemaId, EncodeBuiltInSchema(kInformationSchemaId, "information_schema")}};
+    for (const RoleDefinition& role : ListPredefinedRoles())
+      definitions[role.id] = Encode(CatalogObject(role));
+    return definitions;
+  }();
   return kDefinitions;
 }
 
@@ -300,6 +306,13 @@ CatalogChange Catalog::ComputePrivilegeChange(const Catalog& newer) const {
         if constexpr (std::is_same_v<Definition, SchemaDefinition>) {
           is_changed |= definition->function_grants != new_definition.function_grants;
           definition->function_grants = new_definition.function_grants;
+        }
+        if constexpr (requires { new_definition.column_grants; }) {
+          // The catalog lacks a column that was added later.
+          ColumnGrants grants = new_definition.column_grants;
+          grants.erase(grants.lower_bound(definition->columns.size()), grants.end());
+          is_changed |= definition->column_grants != grants;
+          definition->column_grants = std::move(grants);
         }
         if (!is_changed) return;
         definition->owner = new_definition.owner;

@@ -3,15 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
-#include "sql/catalog/catalog.h"
+#include "sql/catalog/grants.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
 namespace {
 
-// Names the session's database in a backup, whose target can have any name.
-constexpr std::string_view kCurrentDatabaseAlias = "$current";
 constexpr SqlState kDuplicateDatabase("42P04");
 
 }  // namespace

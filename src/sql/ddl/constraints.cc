@@ -10,6 +10,7 @@
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/routine_calls.h"
@@ -572,7 +573,7 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
   }
   const TableDefinition& parent = *relation.table;
   RETURN_IF_ERROR(
-      CheckPrivilege(*catalog_, options_.access, parent, kReferencesPrivilege, "table"));
+      CheckAnyColumnPrivilege(*catalog_, options_.access, relation, kReferencesPrivilege));
   ForeignKeyDefinition key{.id = AllocateId(),
                            .table_id = table.id,
                            .referenced_table_id = parent.id,
@@ -594,6 +595,8 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
   }
   key.referenced_index_id = index->id;
   if (key.referenced_columns.empty()) key.referenced_columns = GetKeyColumns(*index);
+  RETURN_IF_ERROR(CheckColumnPrivileges(*catalog_, options_.access, relation,
+                                        key.referenced_columns, kReferencesPrivilege));
   if (key.columns.size() != key.referenced_columns.size()) {
     return MakeError(sql_state::kInvalidForeignKey,
                      "number of referencing and referenced columns for foreign key disagree");

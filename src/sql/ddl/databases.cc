@@ -17,8 +17,12 @@ Status DdlEditor::Apply(const ast::CreateDatabase& statement) {
       ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name);
   if (!existing.GetStatus().HasCode(sql_state::kInvalidCatalogName))
     return MakeError(SqlState("42P04"), R"(database "{}" already exists)", statement.name);
+  ASSIGN_OR_RETURN(const auto connection_limit, ConvertConnectionLimit(statement.connection_limit));
   const ObjectId id = AllocateId();
-  Store(id, DatabaseDefinition{.id = id, .name = statement.name, .owner = owner});
+  Store(
+      id,
+      DatabaseDefinition{
+          .id = id, .name = statement.name, .owner = owner, .connection_limit = connection_limit});
   const SchemaDefinition schema{{.id = AllocateId(),
                                  .name = "public",
                                  .owner = owner,

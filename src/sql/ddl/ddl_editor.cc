@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "common/computation.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/sequence_state.h"
@@ -259,7 +260,9 @@ Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::Qualifi
     return std::nullopt;
   }
   if (has_row_type) RETURN_IF_ERROR(CheckTypeNameIsFree(schema->id, name.name));
-  return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};
+  OwnedObject header{AllocateId(), schema->id, name.name, options_.access.role};
+  ApplyDefaultPrivileges(*catalog_, has_row_type ? 'r' : 'S', header);
+  return std::optional(std::move(header));
 }
 
 Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,

@@ -401,7 +401,6 @@ class DdlEditor {
   // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
-  Status Apply(const ast::GrantPrivileges& statement);
   Status Apply(const ast::GrantRoles& statement);
   Status CheckSuperuser(std::string_view action) const;
   // An empty `name` is the current role, and ast::kSessionUser the login role.
@@ -411,7 +410,18 @@ class DdlEditor {
   // Checks that the role `name` may become the owner of `object`, and makes it the owner.
   Status ChangeOwner(OwnedObject& object, const std::string& name) const;
   Result<RoleDefinition> CopyRole(const std::string& name) const;
+  // Returns nothing for -1.
+  static Result<std::optional<int32_t>> ConvertConnectionLimit(int64_t limit);
+
+  // grants.cc
+  Status Apply(const ast::GrantPrivileges& statement);
   Result<std::vector<ObjectId>> ResolveGrantObjects(const ast::GrantPrivileges& statement) const;
+  // In these, `grantees` are the resolved ones of `statement`.
+  Status GrantOnRelation(const ast::GrantPrivileges& statement, const ast::NameList& grantees,
+                         const Relation& relation);
+  Status GrantOnDatabase(const ast::GrantPrivileges& statement, const ast::NameList& grantees,
+                         const std::string& name);
+  Status GrantByDefault(const ast::GrantPrivileges& statement, const ast::NameList& grantees);
 
   std::shared_ptr<Catalog> catalog_;
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.

@@ -91,6 +91,7 @@ Error MakePendingEventsError(std::string_view action, const std::string& table_n
 // the triggers that `other`, another version of it, lacks.
 void RemoveUnrelatedProperties(TableDefinition& table, const TableDefinition& other) {
   table.grants.clear();
+  table.column_grants.clear();
   table.comment.clear();
   table.incoming_foreign_keys.clear();
   table.policies.clear();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/grants.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/parent_only.h"
 #include "sql/functions/missing_names.h"
@@ -35,15 +36,16 @@ Status DdlEditor::CheckNewSchemaName(const std::string& name) const {
 }
 
 Status DdlEditor::Apply(const ast::CreateSchema& statement) {
-  RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "create schema"));
+  RETURN_IF_ERROR(CheckDatabasePrivilege(*catalog_, options_.access, kCreatePrivilege));
   ASSIGN_OR_RETURN(const std::string owner, ResolveOwner(statement.owner));
   const std::string& name = statement.name.empty() ? owner : statement.name;
   if (const Status status = CheckNewSchemaName(name); !status.IsOk()) {
     return SkipOrFail(statement.has_if_not_exists && status.HasCode(sql_state::kDuplicateSchema),
                       status.GetError());
   }
-  const ObjectId id = AllocateId();
-  Store(id, SchemaDefinition{{.id = id, .name = name, .owner = owner}});
+  SchemaDefinition schema{{.id = AllocateId(), .name = name, .owner = owner}};
+  ApplyDefaultPrivileges(*catalog_, 'n', schema);
+  Store(schema.id, schema);
   return {};
 }
 
@@ -53,7 +55,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
   RETURN_IF_ERROR(CheckOwner(schema, "schema"));
   RETURN_IF_ERROR(ChangeOwner(schema, statement.owner));
   if (schema.owner == old_schema->owner) return {};
-  RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "change the owner of a schema"));
+  RETURN_IF_ERROR(CheckDatabasePrivilege(*catalog_, options_.access, kCreatePrivilege));
   Store(schema.id, schema);
   return {};
 }
@@ -65,7 +67,7 @@ Status DdlEditor::Apply(const ast::Rename& statement) {
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(object.relation.name));
     RETURN_IF_ERROR(CheckOwner(*schema, "schema"));
     // The new name could be in another role's search path.
-    RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "rename schema"));
+    RETURN_IF_ERROR(CheckDatabasePrivilege(*catalog_, options_.access, kCreatePrivilege));
     RETURN_IF_ERROR(CheckNewSchemaName(statement.new_name));
     SchemaDefinition renamed = *schema;
     renamed.name = statement.new_name;

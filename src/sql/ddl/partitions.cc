@@ -57,6 +57,10 @@ void RenumberColumns(const TableDefinition& parent, std::span<const ExpressionPt
     for (ColumnPosition& position : positions) position = columns[position]->index;
   };
   VisitStoredExpressions(table, renumber);
+  for (auto& [position, grants] : std::exchange(table.column_grants, {})) {
+    if (columns[position] != nullptr)
+      table.column_grants[columns[position]->index] = std::move(grants);
+  }
   for (const ColumnDefinition& column : std::exchange(table.columns, parent.columns)) {
     if (!column.is_dropped) table.columns[*parent.FindColumn(column.name)] = column;
   }

@@ -1,38 +1,16 @@
-// Roles and privileges.
-
-#include <absl/strings/ascii.h>
+// Roles and their members.
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "pgwire/scram.h"
+#include "sql/catalog/grants.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/functions/missing_names.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
-
-using ast::ObjectKind;
-
-constexpr PrivilegeMask kSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
-constexpr PrivilegeMask kSequencePrivileges = kUsagePrivilege | kSelectPrivilege | kUpdatePrivilege;
-constexpr PrivilegeMask kTablePrivileges = kUsagePrivilege - 1;
-
-Result<PrivilegeMask> ResolvePrivileges(const ast::NameList& names, PrivilegeMask applicable,
-                                        std::string_view kind) {
-  PrivilegeMask privileges = names.empty() ? applicable : 0;
-  for (const std::string& name : names) {
-    const size_t bit = std::ranges::find(kPrivilegeNames, name) - kPrivilegeNames.begin();
-    if (bit == kPrivilegeNames.size()) {
-      return MakeError(sql_state::kSyntaxError, "unrecognized privilege type \"{}\"", name);
-    }
-    privileges |= 1 << bit;
-    if ((privileges & ~applicable) != 0) {
-      return MakeError(sql_state::kInvalidGrantOperation, "invalid privilege type {} for {}",
-                       absl::AsciiStrToUpper(name), kind);
-    }
-  }
-  return privileges;
-}
 
 Result<std::string> MakeVerifier(const std::string& password) {
   if (password.empty() || pgwire::ScramVerifier::Parse(password)) return password;
@@ -59,6 +37,19 @@ Status CheckRoleIsUnused(const Catalog& catalog, const std::string& name) {
     if (object->owner != name && !object->grants.contains(name)) continue;
     return make_error(object->owner == name ? "owner of" : "privileges for", object->name);
   }
+  for (const OwnedObject* object : ListOwnedObjects(catalog)) {
+    for (const auto& [position, grants] : ListColumnGrants(catalog.FindRelation(object->id))) {
+      if (grants.contains(name)) return make_error("privileges for a column of", object->name);
+    }
+  }
+  for (const DefaultPrivileges& entry : ListDefaultPrivileges(catalog)) {
+    if (entry.owner == name || entry.grants.contains(name))
+      return make_error("default privileges of role", entry.owner);
+  }
+  // DROP ROLE removes a grant of only CONNECT, which release 0.5.0 did not store.
+  if (const auto& grants = GetDatabase(catalog, catalog.GetDatabaseId()).grants;
+      grants && grants->contains(name) && grants->at(name) != kConnectPrivilege)
+    return make_error("privileges for", "a database");
   for (const SchemaDefinition* schema : catalog.List<SchemaDefinition>()) {
     for (const auto& [function_name, grants] : schema->function_grants) {
       if (grants.contains(name)) return make_error("privileges for", function_name);
@@ -76,6 +67,10 @@ Status CheckRoleIsUnused(const Catalog& catalog, const std::string& name) {
   return {};
 }
 
+Error MakeReservedNameError(std::string_view name) {
+  return MakeError(sql_state::kReservedName, "role name \"{}\" is reserved", name);
+}
+
 Error MakeMissingRoleError(std::string_view name) {
   return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", name);
 }
@@ -90,7 +85,9 @@ Status DdlEditor::CheckSuperuser(std::string_view action) const {
 Result<std::string> DdlEditor::ResolveRole(const std::string& name) const {
   if (name.empty() || name == options_.access.role) return options_.access.role;
   if (name == ast::kSessionUser) return std::string(options_.session_user);
-  if (name == options_.administrator_name || catalog_->FindRole(name) != nullptr) return name;
+  const RoleDefinition* role = catalog_->FindRole(name);
+  if (role != nullptr && IsPredefinedRole(*role)) RETURN_IF_ERROR(CheckClusterVersionIsActive(6));
+  if (name == options_.administrator_name || role != nullptr) return name;
   RETURN_IF_ERROR(CheckNotPredefinedRole(name));
   return MakeMissingRoleError(name);
 }
@@ -122,19 +119,28 @@ Result<RoleDefinition> DdlEditor::CopyRole(const std::string& name) const {
       resolved);
 }
 
+Result<std::optional<int32_t>> DdlEditor::ConvertConnectionLimit(int64_t limit) {
+  if (limit == -1) return std::optional<int32_t>();
+  if (limit < 0 || limit > INT32_MAX)
+    return MakeError(sql_state::kInvalidParameterValue, "invalid connection limit: {}", limit);
+  RETURN_IF_ERROR(CheckClusterVersionIsActive(6));
+  return std::optional(static_cast<int32_t>(limit));
+}
+
 Status DdlEditor::Apply(const ast::DefineRole& statement) {
   const Result<std::string> existing_name = ResolveRole(statement.name);
   const bool is_self = existing_name.IsOk() && *existing_name == options_.access.role;
   if (statement.is_new || !is_self || statement.is_superuser || statement.can_login ||
-      statement.can_replicate || statement.can_create_databases ||
-      !statement.parent_roles.empty()) {
+      statement.can_replicate || statement.can_create_databases || statement.connection_limit ||
+      statement.valid_until || !statement.parent_roles.empty()) {
     RETURN_IF_ERROR(CheckSuperuser(statement.is_new ? "create role" : "alter role"));
   }
   RoleDefinition role{.name = statement.name};
   if (!statement.is_new) {
     ASSIGN_OR_RETURN(role, CopyRole(statement.name));
+    if (IsPredefinedRole(role)) return MakeReservedNameError(role.name);
   } else if (role.name.starts_with("pg_")) {
-    return MakeError(sql_state::kReservedName, "role name \"{}\" is reserved", role.name);
+    return MakeReservedNameError(role.name);
   } else if (existing_name.IsOk()) {
     return MakeError(sql_state::kDuplicateObject, "role \"{}\" already exists", role.name);
   } else {
@@ -144,6 +150,15 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
   role.can_login = statement.can_login.value_or(role.can_login);
   role.can_replicate = statement.can_replicate.value_or(role.can_replicate);
   role.can_create_databases = statement.can_create_databases.value_or(role.can_create_databases);
+  if (statement.connection_limit) {
+    ASSIGN_OR_RETURN(role.connection_limit, ConvertConnectionLimit(*statement.connection_limit));
+  }
+  if (statement.valid_until) {
+    RETURN_IF_ERROR(CheckClusterVersionIsActive(6));
+    ASSIGN_OR_RETURN(const Value time, ParseText(TypeId::kTimestampTz, *statement.valid_until,
+                                                 options_.evaluation.settings));
+    role.valid_until = time.AsInteger();
+  }
   if (statement.password) {
     ASSIGN_OR_RETURN(role.password_verifier, MakeVerifier(*statement.password));
   }
@@ -171,6 +186,10 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
       RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists, MakeMissingRoleError(name)));
       continue;
     }
+    if (IsPredefinedRole(*role)) {
+      return MakeError(sql_state::kDependentObjectsStillExist,
+                       "cannot drop role {} because it is required by the database system", name);
+    }
     for (const DatabaseDefinition* listed : ListDatabases(*catalog_)) {
       // Earlier releases could create a role of the administrator's name. Nothing depends on it.
       if (!is_administrator) {
@@ -180,7 +199,10 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
         RETURN_IF_ERROR(CheckRoleIsUnused(*contents, name));
       }
       DatabaseDefinition database = *listed;
-      if (database.settings.erase(role->id) + database.local_settings.erase(role->id) > 0)
+      const bool has_grant =
+          !is_administrator && database.grants && database.grants->erase(name) > 0;
+      if (database.settings.erase(role->id) + database.local_settings.erase(role->id) > 0 ||
+          has_grant)
         Store(database.id, database);
     }
     ApplyChange({.definitions = {{role->id, std::nullopt}}});
@@ -198,6 +220,10 @@ Status DdlEditor::Apply(const ast::GrantRoles& statement) {
     for (const std::string& grantee : statement.grantees) {
       ASSIGN_OR_RETURN(const RoleDefinition parent, CopyRole(parent_name));
       ASSIGN_OR_RETURN(RoleDefinition member, CopyRole(grantee));
+      if (IsPredefinedRole(member)) {
+        return MakeError(sql_state::kFeatureNotSupported,
+                         "changing the memberships of a predefined role is not supported");
+      }
       if (statement.is_grant && InheritsFrom(*catalog_, parent.name, member.name)) {
         return MakeError(sql_state::kInvalidGrantOperation,
                          "role \"{}\" is a member of role \"{}\"", parent.name, member.name);
@@ -205,76 +231,6 @@ Status DdlEditor::Apply(const ast::GrantRoles& statement) {
       std::erase(member.parent_roles, parent.name);
       if (statement.is_grant) member.parent_roles.push_back(parent.name);
       Store(member.id, member);
-    }
-  }
-  return {};
-}
-
-Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
-    const ast::GrantPrivileges& statement) const {
-  const bool is_for_sequences = statement.kind == ObjectKind::kSequence;
-  std::vector<ObjectId> ids;
-  for (const ast::QualifiedName& name : statement.objects) {
-    if (statement.kind != ObjectKind::kSchema && !statement.is_all_in_schemas) {
-      ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, name));
-      if (relation.index != nullptr || (is_for_sequences && relation.sequence == nullptr)) {
-        return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a {}", name.name,
-                         ast::GetKindName(statement.kind));
-      }
-      ids.push_back(relation.GetId());
-      continue;
-    }
-    ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(name.name));
-    if (!statement.is_all_in_schemas) {
-      ids.push_back(schema->id);
-      continue;
-    }
-    // Every role may read the system relations, through a grant to PUBLIC that is not stored.
-    if ((schema->id == kSystemSchemaId || schema->id == kInformationSchemaId) &&
-        !statement.is_grant && !is_for_sequences &&
-        std::ranges::count(statement.grantees, kPublicRole) > 0) {
-      return MakeError(
-          sql_state::kFeatureNotSupported,
-          R"(revoking privileges on the system relations of schema "{}" from PUBLIC is not supported)",
-          schema->name);
-    }
-    for (const OwnedObject* object : ListOwnedObjects(*catalog_)) {
-      const Relation relation = catalog_->FindRelation(object->id);
-      if (object->schema_id != schema->id || !relation.Exists()) continue;
-      if ((relation.sequence != nullptr) == is_for_sequences) ids.push_back(object->id);
-    }
-  }
-  return ids;
-}
-
-Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
-  for (const std::string& name : statement.databases)
-    RETURN_IF_ERROR(
-        ResolveDatabase(*catalog_, name, options_.access.configured_database_name).GetStatus());
-  ASSIGN_OR_RETURN(const std::vector<ObjectId> ids, ResolveGrantObjects(statement));
-  ast::NameList grantees;
-  for (const std::string& name : statement.grantees) {
-    ASSIGN_OR_RETURN(grantees.emplace_back(), name == kPublicRole ? name : ResolveRole(name));
-  }
-  for (const ObjectId id : ids) {
-    const auto* schema = catalog_->Find<SchemaDefinition>(id);
-    const Relation relation = catalog_->FindRelation(id);
-    OwnedObject header = schema != nullptr ? *schema : relation.GetOwnedObject();
-    const std::string_view kind = schema != nullptr ? "schema" : relation.GetKindName();
-    RETURN_IF_ERROR(CheckOwner(header, kind));
-    ASSIGN_OR_RETURN(const PrivilegeMask privileges,
-                     ResolvePrivileges(statement.privileges,
-                                       schema != nullptr              ? kSchemaPrivileges
-                                       : relation.sequence != nullptr ? kSequencePrivileges
-                                                                      : kTablePrivileges,
-                                       kind));
-    for (const std::string& grantee : grantees) {
-      UpdateGrants(header, grantee, privileges, statement.is_grant);
-    }
-    if (schema != nullptr) {
-      Store(id, SchemaDefinition{header, schema->extension_ids, schema->function_grants});
-    } else {
-      StoreObject(relation, header);
     }
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/stored_calls.h"
 #include "sql/catalog/triggers.h"
@@ -95,10 +96,9 @@ bool RevokesFromPublic(const ast::GrantExecution& statement) {
 
 Status DdlEditor::Apply(const ast::CreateRoutine& statement) {
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(statement.name));
-  RoutineDefinition routine{{.schema_id = schema->id,
-                             .name = statement.name.name,
-                             .owner = options_.access.role,
-                             .grants = {{std::string(kPublicRole), kExecutePrivilege}}}};
+  RoutineDefinition routine{
+      {.schema_id = schema->id, .name = statement.name.name, .owner = options_.access.role}};
+  ApplyDefaultPrivileges(*catalog_, 'f', routine);
   routine.is_procedure = statement.is_procedure;
   routine.returns_set = statement.returns_set;
   routine.language = statement.language;

@@ -1,6 +1,7 @@
 #include <limits>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -177,6 +178,7 @@ Status DdlEditor::AddColumnSequence(TableDefinition& table, ColumnPosition posit
       {AllocateId(), table.schema_id,
        options.name ? options.name->name : ChooseName(table, column.name, "seq"), table.owner},
       column.type};
+  ApplyDefaultPrivileges(*catalog_, 'S', sequence);
   RETURN_IF_ERROR(CheckRelationNameIsFree(sequence.schema_id, sequence.name));
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, options, true));
   sequence.owning_table_id = table.id;

@@ -1,4 +1,4 @@
-// ALTER ROLE and ALTER DATABASE with SET or RESET.
+// ALTER ROLE and ALTER DATABASE with SET or RESET, and the connection limit of a database.
 
 #include <absl/strings/ascii.h>
 
@@ -56,6 +56,12 @@ Status DdlEditor::Apply(const ast::AlterSetting& statement) {
     RETURN_IF_ERROR(CheckDatabaseOwner(target->id, "alter settings globally"));
   }
   DatabaseDefinition database = *target;
+  if (statement.connection_limit) {
+    ASSIGN_OR_RETURN(database.connection_limit,
+                     ConvertConnectionLimit(*statement.connection_limit));
+    Store(database.id, database);
+    return {};
+  }
   SettingsByRole& scope = statement.database.empty() ? database.settings : database.local_settings;
   std::vector<StoredSetting>& settings = scope[role_id];
   RETURN_IF_ERROR(

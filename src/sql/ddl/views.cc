@@ -100,8 +100,10 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   }
   ViewDefinition view{*header, std::move(bound.columns), std::move(bound.query)};
   view.is_security_barrier = statement.is_security_barrier;
-  if (const auto* replaced = catalog_->Find<ViewDefinition>(view.id))
+  if (const auto* replaced = catalog_->Find<ViewDefinition>(view.id)) {
     view.column_comments = replaced->column_comments;
+    view.column_grants = replaced->column_grants;
+  }
   RETURN_IF_ERROR(CheckViewIsRestorable(view, GetBindContext()));
   Store(view.id, view);
   if (!bound.warning.empty())

@@ -1,6 +1,7 @@
 #include "sql/dump/schema_dump.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <set>
@@ -9,6 +10,7 @@
 #include "runtime/concurrent_tasks.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine_format.h"
@@ -18,6 +20,7 @@
 #include "sql/dump/type_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -36,6 +39,7 @@ class SchemaDumper {
 
   void AddRoles() {
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
+      if (IsPredefinedRole(*role)) continue;
       const std::string name = QuoteIdentifier(role->name);
       before_.push_back(fmt::format(
           "CREATE ROLE {}{}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
@@ -43,6 +47,14 @@ class SchemaDumper {
           role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
       if (role->can_create_databases)
         before_.push_back(fmt::format("ALTER ROLE {} CREATEDB", name));
+      if (role->connection_limit)
+        before_.push_back(
+            fmt::format("ALTER ROLE {} CONNECTION LIMIT {}", name, *role->connection_limit));
+      if (role->valid_until) {
+        before_.push_back(
+            fmt::format("ALTER ROLE {} VALID UNTIL '{}'", name,
+                        FormatValue(TypeId::kTimestampTz, Value::FromInteger(*role->valid_until))));
+      }
       for (const std::string& parent : role->parent_roles) {
         after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
       }
@@ -165,6 +177,35 @@ class SchemaDumper {
     AddAttributes("SEQUENCE", name, sequence, /*sets_owner=*/table == nullptr);
   }
 
+  // Follows the creation of all objects, which the default privileges must not affect.
+  void AddDatabaseAccess() {
+    const DatabaseDefinition& database = GetDatabase(catalog_, catalog_.GetDatabaseId());
+    const std::string name = "DATABASE " + QuoteIdentifier(kCurrentDatabaseAlias);
+    if (database.connection_limit)
+      after_.push_back(
+          fmt::format("ALTER {} CONNECTION LIMIT {}", name, *database.connection_limit));
+    if (database.grants) {
+      after_.push_back(fmt::format("REVOKE ALL ON {} FROM PUBLIC", name));
+      OwnedObject object = DescribeDatabase(database, "");
+      // The target can have another owner.
+      if (catalog_.FindRole(object.owner) != nullptr)
+        UpdateGrants(object, object.owner, kDatabasePrivileges & ~GetRevokedOwnerPrivileges(object),
+                     /*is_grant=*/true);
+      object.grants.erase(kRevokedFromOwner);
+      AddGrants("", name, object);
+    }
+    for (const DefaultPrivileges& entry : ListDefaultPrivileges(catalog_)) {
+      std::string prefix =
+          fmt::format("ALTER DEFAULT PRIVILEGES FOR ROLE {} ", FormatGrantee(entry.owner));
+      if (const auto* schema = catalog_.Find<SchemaDefinition>(entry.schema_id))
+        prefix += fmt::format("IN SCHEMA {} ", QuoteIdentifier(schema->name));
+      const std::string objects =
+          fmt::format("{}s", GetDefaultObjectType(static_cast<char>(entry.object_type)).name);
+      after_.push_back(fmt::format("{}REVOKE ALL ON {} FROM PUBLIC", prefix, objects));
+      AddGrants(prefix, objects, {.owner = entry.owner, .grants = entry.grants});
+    }
+  }
+
   SchemaDump Finish(const std::string& administrator) && {
     if (MayUseAsciiVariants()) after_.emplace_back("SET snapshard.legacy_letter_case = off");
     std::ranges::copy(DumpStoredSettings(catalog_), std::back_inserter(after_));
@@ -278,14 +319,29 @@ class SchemaDumper {
       after_.push_back(
           fmt::format("ALTER {} {} OWNER TO {}", kind, name, QuoteIdentifier(object.owner)));
     }
+    AddGrants("", fmt::format("{} {}", kind.ends_with("VIEW") ? "TABLE" : kind, name), object);
+    const Relation relation = catalog_.FindRelation(object.id);
+    for (const auto& [position, grants] : ListColumnGrants(relation)) {
+      const std::string column = QuoteIdentifier(*relation.FindColumnName(position));
+      for (const auto& [role, privileges] : grants) {
+        const std::string suffix = fmt::format(" ({})", column);
+        after_.push_back(fmt::format(
+            "GRANT {}{} ON TABLE {} TO {}",
+            absl::StrReplaceAll(FormatBitNames(privileges, kPrivilegeNames), {{",", suffix + ","}}),
+            suffix, name, FormatGrantee(role)));
+      }
+    }
+  }
+
+  void AddGrants(std::string_view prefix, std::string_view target, const OwnedObject& object) {
     for (const auto& [role, privileges] : object.grants) {
       if (privileges == 0) continue;
       const std::string clause =
-          fmt::format("{} ON {} {}", FormatBitNames(privileges, kPrivilegeNames),
-                      kind.ends_with("VIEW") ? "TABLE" : kind, name);
-      after_.push_back(role == kRevokedFromOwner
-                           ? fmt::format("REVOKE {} FROM {}", clause, FormatGrantee(object.owner))
-                           : fmt::format("GRANT {} TO {}", clause, FormatGrantee(role)));
+          fmt::format("{} ON {}", FormatBitNames(privileges, kPrivilegeNames), target);
+      after_.push_back(
+          role == kRevokedFromOwner
+              ? fmt::format("{}REVOKE {} FROM {}", prefix, clause, FormatGrantee(object.owner))
+              : fmt::format("{}GRANT {} TO {}", prefix, clause, FormatGrantee(role)));
     }
   }
 
@@ -338,6 +394,7 @@ SchemaDump DumpSchema(const Catalog& catalog, const SequenceCounters& counters,
   dumper.AddPublications();
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>())
     dumper.AddSequenceState(*sequence, counters.at(sequence->id));
+  dumper.AddDatabaseAccess();
   return std::move(dumper).Finish(administrator);
 }
 

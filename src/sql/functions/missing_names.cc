@@ -54,22 +54,11 @@ struct Overload {
   TypeId first_type = kAny;
 };
 
-constexpr Overload kOverloads[] = {{"age", 1, kXid},
-                                   {"array_to_json", 2},
-                                   {"has_function_privilege", 3, kOid},
-                                   {"has_schema_privilege", 3, kOid},
-                                   {"has_sequence_privilege", 3, kOid},
-                                   {"has_table_privilege", 3, kOid},
-                                   {"isfinite", 1, kInterval},
-                                   {"length", 2, kBytea},
-                                   {"like_escape", 2, kBytea},
-                                   {"pg_get_viewdef", 2},
-                                   {"pg_promote", 1},
-                                   {"pg_terminate_backend", 2},
-                                   {"regexp_count", 3},
-                                   {"regexp_replace", 4},
-                                   {"regexp_substr", 3},
-                                   {"row_to_json", 2}};
+constexpr Overload kOverloads[] = {
+    {"age", 1, kXid},      {"array_to_json", 2},        {"isfinite", 1, kInterval},
+    {"length", 2, kBytea}, {"like_escape", 2, kBytea},  {"pg_get_viewdef", 2},
+    {"pg_promote", 1},     {"pg_terminate_backend", 2}, {"regexp_count", 3},
+    {"regexp_replace", 4}, {"regexp_substr", 3},        {"row_to_json", 2}};
 
 constexpr std::string_view kCatalogRelationNames =
     "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "
@@ -178,9 +167,8 @@ bool IsMissingVariable(std::string_view name) {
 
 Status CheckNotPredefinedRole(std::string_view name) {
   constexpr std::string_view kRoleNames =
-      "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor pg_read_all_data "
-      "pg_read_all_settings pg_read_all_stats pg_read_server_files pg_signal_backend "
-      "pg_stat_scan_tables pg_write_all_data pg_write_server_files ";
+      "pg_checkpoint pg_database_owner pg_execute_server_program pg_read_all_data "
+      "pg_read_server_files pg_write_all_data pg_write_server_files ";
   if (!ContainsWord(kRoleNames, name)) return {};
   return MakeError(sql_state::kFeatureNotSupported, R"(the predefined role "{}" is not supported)",
                    name);

@@ -103,6 +103,20 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
     }
     case T_GrantStmt:
       return ConvertGrant(CastNode<GrantStmt>(node));
+    case T_AlterDefaultPrivilegesStmt:
+      return ConvertDefaultPrivileges(CastNode<AlterDefaultPrivilegesStmt>(node));
+    case T_AlterDatabaseStmt: {
+      const auto& raw = CastNode<AlterDatabaseStmt>(node);
+      ast::AlterSetting alteration{.database = raw.dbname, .connection_limit = -1};
+      RefuseIf(list_length(raw.options) != 1, "ALTER DATABASE without exactly one option");
+      for (const DefElem* option : GetElements<DefElem>(raw.options)) {
+        RefuseIf(ToText(option->defname) != "connection_limit",
+                 "ALTER DATABASE with " + ToText(option->defname), option->location);
+        if (option->arg != nullptr && !HasFailed())
+          alteration.connection_limit = ConvertBigint(*option);
+      }
+      return {std::move(alteration), "ALTER DATABASE"};
+    }
     case T_GrantRoleStmt:
       return ConvertGrantRoles(CastNode<GrantRoleStmt>(node));
     case T_AlterRoleSetStmt: {
@@ -206,7 +220,7 @@ std::optional<ast::Ddl> TreeConverter::ConvertConditionalDdl(const std::string& 
 ast::Ddl TreeConverter::ConvertCreateDatabase(const CreatedbStmt& node) {
   // These values describe every database.
   static const LazyRE2 kFixedOptions = {
-      R"((?i)encoding (utf-?8|unicode)|template template[01]|connection_limit -1|)"
+      R"((?i)encoding (utf-?8|unicode)|template template[01]|)"
       R"((lc_collate|locale|lc_ctype) C\.utf-?8|lc_collate (C|POSIX)|locale_provider libc)"};
   ast::CreateDatabase database{node.dbname};
   for (const DefElem* option : GetElements<DefElem>(node.options)) {
@@ -214,6 +228,8 @@ ast::Ddl TreeConverter::ConvertCreateDatabase(const CreatedbStmt& node) {
     const std::string text = fmt::format("{} {}", option->defname, ConvertScalar(option->arg));
     if (text.starts_with("owner ")) {
       database.owner = ConvertScalar(option->arg);
+    } else if (text.starts_with("connection_limit ")) {
+      database.connection_limit = ConvertBigint(*option);
     } else {
       RefuseIf(!RE2::FullMatch(text, *kFixedOptions), "CREATE DATABASE with " + text,
                option->location);
@@ -350,32 +366,55 @@ ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
   RefuseIf(node.grant_option, "GRANT OPTION");
   RefuseIf(node.grantor != nullptr, "GRANTED BY");
   RefuseIf(node.objtype == OBJECT_TYPE || node.objtype == OBJECT_DOMAIN, "a privilege on a type");
-  if (node.objtype == OBJECT_DATABASE) {
-    // Every role may connect, so granting that applies to no object.
-    const bool is_connect =
-        list_length(node.privileges) == 1 &&
-        ToText(GetElements<AccessPriv>(node.privileges)[0]->priv_name) == "connect";
-    RefuseIf(!node.is_grant || !is_connect, "a change of privileges on a database");
-    ast::GrantPrivileges grant{.grantees = ConvertRoles(node.grantees)};
-    for (const Node* name : GetElements(node.objects))
-      grant.databases.push_back(ConvertScalar(name));
-    return {std::move(grant), "GRANT"};
-  }
   ast::GrantPrivileges grant{.is_grant = node.is_grant,
-                             .kind = ConvertObjectKind(node.objtype),
                              .is_all_in_schemas = node.targtype == ACL_TARGET_ALL_IN_SCHEMA,
                              .grantees = ConvertRoles(node.grantees)};
+  const bool is_on_databases = node.objtype == OBJECT_DATABASE;
+  if (!is_on_databases && node.targtype != ACL_TARGET_DEFAULTS)
+    grant.kind = ConvertObjectKind(node.objtype);
   if (HasFailed()) return {};
   for (const Node* object : GetElements(node.objects)) {
+    if (is_on_databases) {
+      grant.databases.push_back(ConvertScalar(object));
+      continue;
+    }
     grant.objects.push_back(object->type == T_RangeVar
                                 ? ConvertRelationName(CastNode<RangeVar>(object))
                                 : ast::QualifiedName{.name = ConvertScalar(object)});
   }
   for (const AccessPriv* privilege : GetElements<AccessPriv>(node.privileges)) {
-    RefuseIf(privilege->cols != nullptr, "a privilege on a column");
-    grant.privileges.push_back(ToText(privilege->priv_name));
+    const std::string name = ToText(privilege->priv_name);
+    if (privilege->cols == nullptr) {
+      grant.privileges.push_back(name == "temp" ? "temporary" : name);
+    } else if (node.objtype == OBJECT_TABLE && node.targtype != ACL_TARGET_DEFAULTS) {
+      grant.column_privileges.push_back({name, ConvertNames(privilege->cols)});
+    } else {
+      Fail(sql_state::kInvalidGrantOperation, "column privileges are only valid for relations");
+    }
   }
   return {std::move(grant), node.is_grant ? "GRANT" : "REVOKE"};
+}
+
+ast::Ddl TreeConverter::ConvertDefaultPrivileges(const AlterDefaultPrivilegesStmt& node) {
+  ast::Ddl statement = ConvertGrant(*node.action);
+  if (HasFailed()) return {};
+  auto& scope = std::get<ast::GrantPrivileges>(statement.node)
+                    .default_scope.emplace(ast::GrantPrivileges::DefaultScope());
+  const ObjectType type = node.action->objtype;
+  scope.object_type = type == OBJECT_TABLE      ? 'r'
+                      : type == OBJECT_SEQUENCE ? 'S'
+                      : type == OBJECT_SCHEMA   ? 'n'
+                                                : 'f';
+  for (const DefElem* option : GetElements<DefElem>(node.options)) {
+    const bool has_roles = ToText(option->defname) == "roles";
+    ast::NameList& names = has_roles ? scope.owners : scope.schemas;
+    if (!names.empty())
+      Fail(sql_state::kSyntaxError, "conflicting or redundant options", option->location);
+    const List* items = &CastNode<List>(option->arg);
+    names = has_roles ? ConvertRoles(items) : ConvertNames(items);
+  }
+  statement.command_tag = "ALTER DEFAULT PRIVILEGES";
+  return statement;
 }
 
 ast::SetVariable TreeConverter::ConvertStoredSetting(const VariableSetStmt& node) {
@@ -403,11 +442,7 @@ ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
 ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
-
-      {"createrole", "false"},
-      {"inherit", "true"},
-      {"bypassrls", "false"},
-      {"connectionlimit", "-1"}};
+      {"createrole", "false"}, {"inherit", "true"}, {"bypassrls", "false"}};
   for (const DefElem* option : GetElements<DefElem>(options)) {
     const std::string_view name = option->defname;
     const bool has_scalar = option->arg != nullptr && option->arg->type != T_List;
@@ -422,6 +457,10 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
       role.can_login = value == "true";
     } else if (name == "isreplication") {
       role.can_replicate = value == "true";
+    } else if (name == "connectionlimit") {
+      role.connection_limit = ConvertBigint(*option);
+    } else if (name == "validUntil") {
+      role.valid_until = value;
     } else if (name == "addroleto") {
       role.parent_roles = ConvertRoles(&CastNode<List>(option->arg));
     } else if (std::ranges::count(kFixedOptions, std::pair(name, std::string_view(value))) == 0) {

@@ -184,6 +184,7 @@ class TreeConverter {
   ast::Ddl ConvertRename(const RenameStmt& node);
   ast::Ddl ConvertComment(const CommentStmt& node);
   ast::Ddl ConvertGrant(const GrantStmt& node);
+  ast::Ddl ConvertDefaultPrivileges(const AlterDefaultPrivilegesStmt& node);
   ast::SetVariable ConvertStoredSetting(const VariableSetStmt& node);
   ast::Ddl ConvertGrantRoles(const GrantRoleStmt& node);
   ast::DefineRole ConvertRoleOptions(const List* options, ast::DefineRole role);

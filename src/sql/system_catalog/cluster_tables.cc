@@ -1,6 +1,7 @@
 // The system tables that do not describe relations.
 
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
@@ -21,10 +22,10 @@ constexpr Collation kCollations[] = {
 
 std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   static constexpr std::pair<Privilege, char> kLetters[] = {
-      {kInsertPrivilege, 'a'},  {kSelectPrivilege, 'r'},   {kUpdatePrivilege, 'w'},
-      {kDeletePrivilege, 'd'},  {kTruncatePrivilege, 'D'}, {kReferencesPrivilege, 'x'},
-      {kTriggerPrivilege, 't'}, {kUsagePrivilege, 'U'},    {kCreatePrivilege, 'C'},
-      {kExecutePrivilege, 'X'}};
+      {kInsertPrivilege, 'a'},  {kSelectPrivilege, 'r'},    {kUpdatePrivilege, 'w'},
+      {kDeletePrivilege, 'd'},  {kTruncatePrivilege, 'D'},  {kReferencesPrivilege, 'x'},
+      {kTriggerPrivilege, 't'}, {kUsagePrivilege, 'U'},     {kCreatePrivilege, 'C'},
+      {kExecutePrivilege, 'X'}, {kTemporaryPrivilege, 'T'}, {kConnectPrivilege, 'c'}};
   std::string letters;
   for (const auto& [privilege, letter] : kLetters)
     letters.append((privileges & privilege) != 0, letter);
@@ -57,10 +58,11 @@ Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
     items.push_back(Value::FromString(
         fmt::format("{}={}/{}", grantee, FormatPrivilegeLetters(privileges), owner)));
   };
+  const bool has_owner_item = owner_privileges != 0;
   owner_privileges &= ~GetRevokedOwnerPrivileges(object);
   if (owner_privileges != 0) add_item(owner, owner_privileges);
   for (const auto& [role, privileges] : object.grants) {
-    if (role == kRevokedFromOwner || QuoteIdentifier(role) == owner) continue;
+    if (role == kRevokedFromOwner || (has_owner_item && QuoteIdentifier(role) == owner)) continue;
     if (privileges != 0) add_item(role == kPublicRole ? "" : QuoteIdentifier(role), privileges);
   }
   return Value::FromArray(std::move(items));
@@ -109,7 +111,26 @@ void WriteDatabases(RowWriter& writer) {
   for (const DatabaseDefinition* database : ListDatabases(writer.GetCatalog())) {
     writer.AddRow({{"oid", database->id},
                    {"datname", database->id == kDatabaseId ? configured_name : database->name},
-                   {"datdba", GetRoleId(writer.GetCatalog(), database->owner)}});
+                   {"datdba", GetRoleId(writer.GetCatalog(), database->owner)},
+                   {"datconnlimit", database->connection_limit.value_or(-1)},
+                   {"datacl", database->grants ? FormatAccessList(writer.GetHost(),
+                                                                  {.owner = database->owner,
+                                                                   .grants = *database->grants},
+                                                                  kDatabasePrivileges)
+                                               : Value()}});
+  }
+}
+
+void WriteDefaultPrivileges(RowWriter& writer) {
+  for (const DefaultPrivileges& entry : ListDefaultPrivileges(writer.GetCatalog())) {
+    const DefaultObjectType& type = GetDefaultObjectType(static_cast<char>(entry.object_type));
+    writer.AddRow({{"oid", entry.id},
+                   {"defaclrole", GetRoleId(writer.GetCatalog(), entry.owner)},
+                   {"defaclnamespace", entry.schema_id},
+                   {"defaclobjtype", std::string_view(&type.code, 1)},
+                   {"defaclacl", FormatAccessList(writer.GetHost(),
+                                                  {.owner = entry.owner, .grants = entry.grants},
+                                                  entry.schema_id == 0 ? type.privileges : 0)}});
   }
 }
 
@@ -166,6 +187,8 @@ void WriteRoles(RowWriter& writer) {
          {"rolcanlogin", role.can_login},
          {"rolreplication", role.can_replicate},
          {"rolcreatedb", role.can_create_databases},
+         {"rolconnlimit", role.connection_limit.value_or(-1)},
+         {"rolvaliduntil", role.valid_until ? Value::FromInteger(*role.valid_until) : Value()},
          {"rolconfig", FormatSettings(GetDatabase(writer.GetCatalog()).settings, role.id)}});
   };
   add_role({.id = kAdministratorId,

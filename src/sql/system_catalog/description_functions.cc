@@ -4,6 +4,7 @@
 
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/routine_format.h"
@@ -159,7 +160,9 @@ OptionalText GetColumnComment(int64_t id, int64_t number, const FunctionCall& ca
 Result<PrivilegeMask> ParsePrivileges(std::string_view text) {
   PrivilegeMask privileges = 0;
   for (const std::string_view word : SplitText(text, ",")) {
-    const auto* name = std::ranges::find(kPrivilegeNames, ConvertToLowercase(TrimWhitespace(word)));
+    const std::string text_name = ConvertToLowercase(TrimWhitespace(word));
+    const auto* name =
+        std::ranges::find(kPrivilegeNames, text_name == "temp" ? "temporary" : text_name);
     if (name == kPrivilegeNames.end()) {
       return MakeError(sql_state::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
                        word);
@@ -181,10 +184,11 @@ Result<std::string> ResolveRoleName(const Value& role, const FunctionCall& call)
   return std::string(name);
 }
 
-// Returns the context of the first of three arguments, or else that of the current user.
-Result<AccessContext> ResolveTestedUser(const FunctionCall& call) {
+// Returns the context of the first of `max_argument_count` arguments, or else that of the current
+// user.
+Result<AccessContext> ResolveTestedUser(const FunctionCall& call, size_t max_argument_count = 3) {
   AccessContext access = GetHost(call).GetAccessContext();
-  if (call.arguments.size() < 3) return access;
+  if (call.arguments.size() < max_argument_count) return access;
   if (call[0].GetKind() == ValueKind::kString && call[0].AsString() == kPublicRole) {
     access.role = kPublicRole;
   } else {
@@ -194,6 +198,14 @@ Result<AccessContext> ResolveTestedUser(const FunctionCall& call) {
   return access;
 }
 
+// `object` is an OID, or a name for the reg* type `type`.
+Result<Value> ResolveObject(const Value& object, TypeId type, const FunctionCall& call) {
+  if (object.GetKind() != ValueKind::kString) return object;
+  const Type source = kText;
+  return std::get<ScalarFunction>(FindCast(source, type)->function->implementation)(
+      {{&object, 1}, {&source, 1}, type, call.context});
+}
+
 // The arguments are an optional role name, the name or OID of an object of the reg* type `kType`,
 // and a list of privileges.
 template <TypeId kType>
@@ -201,13 +213,7 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const auto latest, GetHost(call).FindLatestPrivileges());
   const Catalog& catalog = latest != nullptr ? *latest : GetHost(call).GetCatalog();
   ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call));
-  Value id = call.arguments.end()[-2];
-  if (id.GetKind() == ValueKind::kString) {
-    const Type source = kText;
-    ASSIGN_OR_RETURN(id,
-                     std::get<ScalarFunction>(FindCast(source, kType)->function->implementation)(
-                         {{&id, 1}, {&source, 1}, kType, call.context}));
-  }
+  ASSIGN_OR_RETURN(const Value id, ResolveObject(call.arguments.end()[-2], kType, call));
   ASSIGN_OR_RETURN(const PrivilegeMask privileges,
                    ParsePrivileges(call.arguments.back().AsString()));
   const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
@@ -222,6 +228,55 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   }
   return object == nullptr ? Value()
                            : Value::FromBool(HasPrivilege(catalog, access, *object, privileges));
+}
+
+// The arguments are [user,] relation, the name or number of a column if `kHasColumn`, and
+// privileges.
+template <bool kHasColumn>
+Result<Value> TestColumnPrivilege(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(const auto latest, GetHost(call).FindLatestPrivileges());
+  const Catalog& catalog = latest != nullptr ? *latest : GetHost(call).GetCatalog();
+  ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call, kHasColumn ? 4 : 3));
+  ASSIGN_OR_RETURN(const Value id,
+                   ResolveObject(call.arguments.end()[kHasColumn ? -3 : -2], kRegclass, call));
+  ASSIGN_OR_RETURN(const PrivilegeMask privileges,
+                   ParsePrivileges(call.arguments.back().AsString()));
+  const Relation relation = catalog.FindRelation(id.AsInteger());
+  if (!relation.Exists()) return Value();
+  if (!kHasColumn)
+    return Value::FromBool(HasAnyColumnPrivilege(catalog, access, relation, privileges));
+  const Value& column = call.arguments.end()[-2];
+  const bool has_name = column.GetKind() == ValueKind::kString;
+  const std::vector<ColumnDefinition> columns = ListColumns(relation);
+  for (ColumnPosition position = 0; position < columns.size(); ++position) {
+    if (!columns[position].is_dropped && (has_name ? columns[position].name == column.AsString()
+                                                   : position + 1 == column.AsInteger()))
+      return Value::FromBool(HasColumnPrivilege(catalog, access, relation, position, privileges));
+  }
+  if (!has_name) return Value();
+  return MakeError(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                   column.AsString(), relation.GetName());
+}
+
+// The arguments are [user,] the name or OID of a database, and privileges.
+Result<Value> TestDatabasePrivilege(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call));
+  ASSIGN_OR_RETURN(const PrivilegeMask privileges,
+                   ParsePrivileges(call.arguments.back().AsString()));
+  const Catalog& catalog = GetHost(call).GetCatalog();
+  const Value& argument = call.arguments.end()[-2];
+  const DatabaseDefinition* database = nullptr;
+  if (argument.GetKind() == ValueKind::kString) {
+    ASSIGN_OR_RETURN(
+        database, ResolveDatabase(catalog, argument.AsString(), access.configured_database_name));
+  } else {
+    for (const DatabaseDefinition* listed : ListDatabases(catalog)) {
+      if (std::cmp_equal(listed->id, argument.AsInteger())) database = listed;
+    }
+  }
+  if (database == nullptr) return Value();
+  return Value::FromBool(
+      HasPrivilege(catalog, access, DescribeDatabase(*database, ""), privileges));
 }
 
 // The arguments are [user,] role and mode. Every role inherits, so the mode makes no difference.
@@ -344,9 +399,19 @@ void AddCatalogReaders(FunctionSet& set) {
          {std::pair("has_table_privilege", &TestPrivilege<kRegclass>),
           std::pair("has_sequence_privilege", &TestPrivilege<kRegclass>),
           std::pair("has_function_privilege", &TestPrivilege<kRegprocedure>),
+          std::pair("has_any_column_privilege", &TestColumnPrivilege<false>),
+          std::pair("has_database_privilege", &TestDatabasePrivilege),
           std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
       set.AddDefinition(name, {object, kText}, kBool, function);
-      set.AddDefinition(name, {kName, object, kText}, kBool, function);
+      for (const TypeId user : {kName, kOid})
+        set.AddDefinition(name, {user, object, kText}, kBool, function);
+    }
+    for (const TypeId column : {kText, kInt2}) {
+      set.AddDefinition("has_column_privilege", {object, column, kText}, kBool,
+                        TestColumnPrivilege<true>);
+      for (const TypeId user : {kName, kOid})
+        set.AddDefinition("has_column_privilege", {user, object, column, kText}, kBool,
+                          TestColumnPrivilege<true>);
     }
   }
 }

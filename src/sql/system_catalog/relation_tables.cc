@@ -4,6 +4,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/user_types.h"
@@ -63,24 +64,6 @@ std::vector<ColumnDefinition> ListIndexColumns(const TableDefinition& table,
   }
   for (const ColumnPosition position : index.included_columns) {
     columns.push_back({table.columns[position].name, table.columns[position].type});
-  }
-  return columns;
-}
-
-std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
-  if (relation.index != nullptr) return ListIndexColumns(*relation.table, *relation.index);
-  if (relation.table != nullptr) return relation.table->columns;
-  if (relation.sequence != nullptr) {
-    return {{"last_value", TypeId::kInt8, true},
-            {"log_cnt", TypeId::kInt8, true},
-            {"is_called", TypeId::kBool, true}};
-  }
-  std::vector<ColumnDefinition> columns;
-  for (const auto& [name, type, domain_id, collation] :
-       relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
-    if (relation.view != nullptr || name != kTableOidColumn)
-      columns.push_back(
-          {.name = name, .type = type, .domain_id = domain_id, .collation = collation});
   }
   return columns;
 }
@@ -235,6 +218,24 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
 
 }  // namespace
 
+std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
+  if (relation.index != nullptr) return ListIndexColumns(*relation.table, *relation.index);
+  if (relation.table != nullptr) return relation.table->columns;
+  if (relation.sequence != nullptr) {
+    return {{"last_value", TypeId::kInt8, true},
+            {"log_cnt", TypeId::kInt8, true},
+            {"is_called", TypeId::kBool, true}};
+  }
+  std::vector<ColumnDefinition> columns;
+  for (const auto& [name, type, domain_id, collation] :
+       relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
+    if (relation.view != nullptr || name != kTableOidColumn)
+      columns.push_back(
+          {.name = name, .type = type, .domain_id = domain_id, .collation = collation});
+  }
+  return columns;
+}
+
 void WriteClasses(RowWriter& writer) {
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
     if (!type->IsComposite()) continue;
@@ -310,8 +311,9 @@ void WriteAttributes(RowWriter& writer) {
     int number = 0;
     std::vector<ColumnDefinition> columns = ListColumns(relation);
     const bool is_inherited = relation.IsTable() && relation.table->parent_id != 0;
+    const ColumnGrants column_grants = ListColumnGrants(relation);
     for (const ColumnDefinition& column : columns) {
-      ++number;
+      const auto grants = column_grants.find(number++);
       writer.AddRow(
           {{"attrelid", relation.GetId()},
            {"attname",
@@ -334,6 +336,12 @@ void WriteAttributes(RowWriter& writer) {
            {"attislocal", !is_inherited},
            {"attinhcount", is_inherited ? 1 : 0},
            {"attcollation", GetCollationId(column.type, column.collation)},
+           {"attacl", grants == column_grants.end()
+                          ? Value()
+                          : FormatAccessList(writer.GetHost(),
+                                             {.owner = relation.GetOwnedObject().owner,
+                                              .grants = grants->second},
+                                             /*owner_privileges=*/0)},
            {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }
   }

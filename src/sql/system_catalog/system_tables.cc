@@ -51,7 +51,7 @@ std::span<const SystemTable> GetSystemTables() {
        "daticulocale:text datcollversion:text datacl:_aclitem"},
       {2964, "pg_db_role_setting", WriteRoleSettings,
        "setdatabase:oid setrole:oid setconfig:_text"},
-      {826, "pg_default_acl", nullptr,
+      {826, "pg_default_acl", WriteDefaultPrivileges,
        "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
       {2608, "pg_depend", WriteDependencies,
        "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 "

@@ -116,6 +116,8 @@ void WriteDistribution(RowWriter& writer);
 void WriteIndexes(RowWriter& writer);
 void WritePolicies(RowWriter& writer);
 void WriteSequences(RowWriter& writer);
+// The rows of pg_attribute for `relation`, by position.
+std::vector<ColumnDefinition> ListColumns(const Relation& relation);
 
 // In dependency_tables.cc.
 void WriteDependencies(RowWriter& writer);
@@ -126,6 +128,7 @@ void WriteRules(RowWriter& writer);
 void WriteAccessMethods(RowWriter& writer);
 void WriteCollations(RowWriter& writer);
 void WriteDatabases(RowWriter& writer);
+void WriteDefaultPrivileges(RowWriter& writer);
 void WriteExtensions(RowWriter& writer);
 void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);

@@ -9,7 +9,9 @@ namespace {
 #define ANY_PRIVILEGE "'select, insert, update, delete, truncate, references, trigger'"
 #define ACCESSIBLE_RELATIONS                                                              \
   "(SELECT c.*, n.nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace " \
-  "WHERE pg_has_role(c.relowner, 'usage') OR has_table_privilege(c.oid, " ANY_PRIVILEGE "))"
+  "WHERE pg_has_role(c.relowner, 'usage') OR has_table_privilege(c.oid, " ANY_PRIVILEGE   \
+  ") "                                                                                    \
+  "OR has_any_column_privilege(c.oid, 'select, insert, update, references'))"
 
 constexpr SystemViewDefinition kViews[] = {
     {kSystemSchemaId, "pg_tables", R"(

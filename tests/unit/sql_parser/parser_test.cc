@@ -42,9 +42,7 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"CREATE INDEX ON t USING gist (a)", "index method \"gist\""},
       {"CREATE RECURSIVE VIEW v (a) AS SELECT 1", "CREATE RECURSIVE VIEW"},
       {"ALTER TABLE t DISABLE RULE r", "ALTER TABLE ENABLE or DISABLE RULE"},
-      {"CREATE ROLE r VALID UNTIL '2030-01-01'", "role option \"validUntil\""},
-      {"GRANT SELECT (a) ON t TO r", "a privilege on a column"},
-      {"REVOKE CONNECT ON DATABASE d FROM r", "a change of privileges on a database"},
+      {"CREATE ROLE r CREATEROLE", "role option \"createrole\""},
   };
   for (const auto& [text, expected_name] : kTestCases) {
     EXPECT_THAT(Parse(text).ToString(),

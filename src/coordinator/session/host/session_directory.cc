@@ -273,6 +273,7 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
   Call& call = calls_.at(call_id);
   call.reply.is_signaled |= reply.is_signaled;
   call.reply.is_denied |= reply.is_denied;
+  call.reply.session_count += reply.session_count;
   if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
   MergeStatementTotals(std::move(reply.statements), call.reply.statements);
   sql::MergeAccessCounts(reply.accesses, call.reply.accesses);

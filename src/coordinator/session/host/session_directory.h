@@ -15,6 +15,7 @@
 #include "common/fields.h"
 #include "common/functional.h"
 #include "common/task.h"
+#include "coordinator/session/host/login_throttle.h"
 #include "coordinator/session/host/session_options.h"
 #include "coordinator/session/host/statement_statistics.h"
 #include "rpc/node_environment.h"
@@ -81,7 +82,8 @@ struct SessionRequest {
     // From cluster version 6.
     kListAccesses,
     kResetAccesses,
-    kClearSamples
+    kClearSamples,
+    kCountSessions  // Those of `role_id` if it is set, and otherwise those of `database_id`.
   };
 
   bool IsForAllLoops() const { return kind >= Kind::kList; }
@@ -93,11 +95,12 @@ struct SessionRequest {
   std::optional<ObjectId> role_id;
   bool is_superuser = false;
   std::vector<Notification> notifications;
-  ObjectId database_id = 0;            // Of the notifications.
-  std::vector<StorageId> storage_ids;  // As in SampleCache::ClearSamples().
+  ObjectId database_id = 0;                   // Of the notifications.
+  std::vector<StorageId> storage_ids;         // As in SampleCache::ClearSamples().
+  std::vector<ObjectId> signalable_role_ids;  // The requester may signal their sessions too.
 
   SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser, notifications, database_id)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(storage_ids))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(storage_ids), AddedIn<6>(signalable_role_ids))
 };
 
 struct SessionSnapshot {
@@ -116,9 +119,10 @@ struct SessionReply {
   std::optional<SessionSnapshot> snapshot;
   std::vector<StatementTotals> statements;
   std::vector<sql::StorageAccessCounts> accesses;  // One element for each storage.
+  uint32_t session_count = 0;
 
   SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot, statements)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(accesses))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(accesses), AddedIn<6>(session_count))
 };
 
 // The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
@@ -128,6 +132,7 @@ class SessionServerGroup {
   explicit SessionServerGroup(uint16_t loop_count) : directories_(loop_count) {}
 
   uint16_t GetLoopCount() const { return directories_.size(); }
+  LoginThrottle& GetLoginThrottle() { return login_throttle_; }
   // `directory` is null once the loop's server is destroyed.
   void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
   // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
@@ -137,6 +142,7 @@ class SessionServerGroup {
  private:
   std::mutex mutex_;
   std::vector<SessionDirectory*> directories_;
+  LoginThrottle login_throttle_;
 };
 
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.
@@ -150,6 +156,7 @@ class SessionDirectory {
   ~SessionDirectory();
 
   EventLoop& GetLoop() { return environment_.loop; }
+  SessionServerGroup& GetGroup() { return group_; }
   StatementStatistics& GetStatementStatistics() { return statement_statistics_; }  // Of this loop.
   sql::AccessTotals& GetAccessTotals() { return access_totals_; }                  // The same.
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not

@@ -6,6 +6,7 @@
 #include "coordinator/session/state/variable_access.h"
 #include "crypto/crypto.h"
 #include "runtime/computation_scheduler.h"
+#include "sql/catalog/grants.h"
 
 namespace snapshard {
 namespace {
@@ -25,6 +26,8 @@ struct Account {
   ObjectId role_id = 0;
   std::shared_ptr<const sql::Catalog> catalog;  // Of the configured database. Set if `can_login`.
   bool can_replicate = false;
+  std::optional<int32_t> connection_limit;
+  std::optional<int64_t> valid_until;
 };
 
 // Splits at white space. A backslash protects the next character.
@@ -115,10 +118,11 @@ class Startup {
         const auto* database,
         sql::ResolveDatabase(*account.catalog, identity.database, options_.database_name));
     session_.block.SelectDatabase(database->id);
+    session_.roles.RecordLoginRole(identity.user, account.role_id);
+    if (!account.is_superuser) CO_RETURN_IF_ERROR(co_await CheckAccess(account, *database));
     CO_RETURN_IF_ERROR(InitializeVariables(account));
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
-    session_.roles.RecordLoginRole(identity.user, account.role_id);
     ReportVariableChanges(session_, connection_.GetOutput());
     pgwire::WriteBackendKeyData(connection_.GetOutput(),
                                 {identity.process_id, identity.cancel_secret});
@@ -249,7 +253,9 @@ class Startup {
                       role->is_superuser,
                       role->id,
                       catalog,
-                      role->can_replicate};
+                      role->can_replicate,
+                      role->connection_limit,
+                      role->valid_until};
   }
 
   Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,
@@ -265,7 +271,49 @@ class Startup {
                         static_cast<uint8_t>(message.type));
   }
 
+  // The sessions of an unreachable coordinator do not count.
+  Task<Status> CheckConnectionLimit(std::optional<int32_t> limit, SessionRequest request,
+                                    std::string subject) {
+    if (!limit) co_return Status();
+    request.kind = SessionRequest::Kind::kCountSessions;
+    CO_ASSIGN_OR_RETURN(const SessionReply reply,
+                        co_await session_.host.GetDirectory().SendRequest(std::move(request)));
+    if (std::cmp_less_equal(reply.session_count, *limit)) co_return Status();
+    co_return MakeError(sql_state::kTooManyConnections, "too many connections for {}", subject);
+  }
+
+  Task<Status> CheckAccess(const Account& account, const sql::DatabaseDefinition& database) {
+    const SessionIdentity& identity = session_.identity;
+    CO_RETURN_IF_ERROR(co_await CheckConnectionLimit(account.connection_limit,
+                                                     {.role_id = account.role_id},
+                                                     fmt::format(R"(role "{}")", identity.user)));
+    const std::string subject = fmt::format(R"(database "{}")", identity.database);
+    if (!sql::HasPrivilege(*account.catalog, {.role = identity.user},
+                           sql::DescribeDatabase(database, identity.database),
+                           sql::kConnectPrivilege)) {
+      co_return Error{.code = sql_state::kInsufficientPrivilege,
+                      .message = "permission denied for " + subject,
+                      .detail = "User does not have CONNECT privilege."};
+    }
+    co_return co_await CheckConnectionLimit(database.connection_limit, {.database_id = database.id},
+                                            subject);
+  }
+
   Task<Status> Authenticate(const Account& account) {
+    const std::string& user = session_.identity.user;
+    const CertificateUse use =
+        user == options_.superuser_name ? CertificateUse::kIgnored : policy_->certificate_use;
+    const bool has_certificate =
+        connection_.IsOpen() && connection_.GetStream().GetPeerCommonName() == user;
+    if (use == CertificateUse::kSufficient && has_certificate) co_return Status();
+    if (use == CertificateUse::kRequired && !has_certificate) {
+      co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                          R"(connection requires a valid client certificate for user "{}")", user);
+    }
+    co_return co_await CheckPassword(account);
+  }
+
+  Task<Status> CheckPassword(const Account& account) {
     const std::string& user = session_.identity.user;
     const std::string channel_binding =
         is_encrypted_ ? policy_->tls_context->GetChannelBinding() : "";
@@ -284,13 +332,25 @@ class Startup {
                         scram.HandleClientFirst(initial.mechanism, initial.data));
     CO_ASSIGN_OR_RETURN(body,
                         co_await ExchangeSaslMessage(AuthenticationCode::kSaslContinue, challenge));
-    const Result<std::string> signature = scram.HandleClientFinal(body);
-    if (signature.GetStatus().HasCode(sql_state::kInvalidPassword)) {
+    const std::string proof(body);
+    const std::string& address = session_.identity.client_address;
+    const LoginThrottle::Key key{user, address.substr(0, address.rfind(':'))};
+    LoginThrottle& throttle = session_.host.GetDirectory().GetGroup().GetLoginThrottle();
+    EventLoop& loop = session_.host.GetLoop();
+    for (Duration delay;
+         (delay = throttle.GetDelay(key, loop.GetTime(), policy_->login_delay)) > Duration::zero();)
+      co_await Sleep(loop, delay);
+    const Result<std::string> signature = scram.HandleClientFinal(proof);
+    // As in PostgreSQL, the client cannot tell an expired password from a wrong one.
+    if (signature.GetStatus().HasCode(sql_state::kInvalidPassword) ||
+        account.valid_until.value_or(INT64_MAX) < session_.host.GetTimestamp()) {
+      throttle.RecordFailure(key, loop.GetTime());
       session_.host.LogFailedLogin(session_.identity.user, session_.identity.client_address);
       co_return MakeError(sql_state::kInvalidPassword,
                           R"(password authentication failed for user "{}")", user);
     }
     CO_RETURN_IF_ERROR(signature.GetStatus());
+    throttle.RecordSuccess(key);
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kSaslFinal,
                                 *signature);
     co_return Status();

@@ -9,6 +9,7 @@
 #include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
 #include "sql/executor/executable_plan.h"
@@ -118,7 +119,8 @@ void RecordEffectiveRoles(SessionState& session) {
   if (access.is_administrator) return;
   const sql::Catalog& catalog = session.GetCatalog();
   for (const std::string_view name : sql::ListEffectiveRoles(catalog, access.role)) {
-    if (const sql::RoleDefinition* role = catalog.FindRole(name))
+    if (const sql::RoleDefinition* role = catalog.FindRole(name);
+        role != nullptr && !sql::IsPredefinedRole(*role))
       session.block.GetTransaction().RecordTableAccess({role->id, TableAccess::kRole});
   }
 }
@@ -257,7 +259,7 @@ bool IsRestartable(const TransactionBlock& block, const PlannedStatement& plan) 
 }
 
 std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedStatement& plan,
-                                          std::shared_ptr<const sql::ExecutablePlan> variant,
+                                          const std::shared_ptr<const sql::ExecutablePlan>& variant,
                                           const ExecutionOptions& options,
                                           bool has_current_snapshot) {
   Transaction& transaction = session.block.GetTransaction();
@@ -268,7 +270,7 @@ std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedSt
     retained_snapshot =
         options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
   return sql::Execution::Start(
-      variant != nullptr ? std::move(variant) : plan.plan,
+      variant != nullptr ? variant : plan.plan,
       {.transaction = transaction,
        .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
        .context = session.GetEvaluationContext(options.parameters),
@@ -527,7 +529,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   if (!is_provisional)
     session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   if (!IsRestartable(session.block, plan))
-    co_return StartPlan(session, plan, std::move(variant), options, has_current_snapshot);
+    co_return StartPlan(session, plan, variant, options, has_current_snapshot);
   co_return StartRestartableExecution(
       session, prepared.plan,
       [&session, options, variant, first_plan = &plan](const PlannedStatement& run_plan) {

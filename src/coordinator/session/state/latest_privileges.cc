@@ -112,6 +112,13 @@ Task<Status> CheckSuperuser(SessionState& session, std::string_view message) {
   co_return is_superuser ? Status() : MakeError(sql_state::kInsufficientPrivilege, "{}", message);
 }
 
+Task<Result<bool>> HasCurrentRole(SessionState& session, std::string_view role) {
+  if (session.GetAccessContext().is_administrator) co_return true;
+  if (!sql::HasRole(session.GetCatalog(), session.GetAccessContext(), role)) co_return false;
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  co_return sql::HasRole(*latest.catalog, session.GetAccessContext(), role);
+}
+
 Task<Status> CheckDdlPrivileges(SessionState& session, const sql::ast::Ddl& statement) {
   // DDL renews an unused snapshot after each wait.
   if (session.GetAccessContext().is_administrator || session.block.IsSnapshotUnused())

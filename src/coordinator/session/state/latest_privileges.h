@@ -43,6 +43,8 @@ bool IsRelationNameRebound(SessionState& session, const LatestPrivileges& latest
 Task<Result<bool>> IsCurrentSuperuser(SessionState& session);
 // Otherwise fails with 42501 and `message`.
 Task<Status> CheckSuperuser(SessionState& session, std::string_view message);
+// Whether the current role has the privileges of `role` both in the snapshot and now.
+Task<Result<bool>> HasCurrentRole(SessionState& session, std::string_view role);
 
 // DDL under an outdated catalog cannot commit, but its errors and the rest of its transaction can
 // show rows. So it fails with 40001 at once if a privilege has changed, or if it runs a query.

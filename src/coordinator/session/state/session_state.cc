@@ -4,6 +4,7 @@
 #include "common/metrics.h"
 #include "common/scoped_value.h"
 #include "coordinator/session/state/latest_privileges.h"
+#include "sql/catalog/grants.h"
 #include "sql/parser/sql_scanner.h"
 #include "sql/types/text.h"
 
@@ -28,6 +29,19 @@ bool CanReadAllRows(const sql::Catalog& catalog, const sql::AccessContext& acces
                     const sql::TableDefinition& table) {
   return !sql::IsSubjectToRowSecurity(catalog, access, table) &&
          sql::HasPrivilege(catalog, access, table, sql::kSelectPrivilege);
+}
+
+// Returns the roles that are no superusers if the current role has pg_signal_backend.
+Task<Result<std::vector<ObjectId>>> ListSignalableRoles(SessionState& session) {
+  std::vector<ObjectId> role_ids;
+  CO_ASSIGN_OR_RETURN(const bool can_signal,
+                      co_await HasCurrentRole(session, sql::kSignalRoleName));
+  if (!can_signal) co_return role_ids;
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  for (const auto* role : latest.catalog->List<sql::RoleDefinition>()) {
+    if (!role->is_superuser) role_ids.push_back(role->id);
+  }
+  co_return role_ids;
 }
 
 sql::SequenceState::Update RunSequenceUpdate(Interrupter& interrupter,
@@ -367,13 +381,19 @@ void SessionState::HandleClientTimeout() {
 
 Task<Result<SessionReply>> SessionState::QuerySessions(SessionRequest::Kind kind,
                                                        int32_t process_id) {
-  CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(*this));
-  const sql::RoleDefinition* role = GetCatalog().FindRole(GetAccessContext().role);
-  co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
-      {.kind = kind,
-       .process_id = process_id,
-       .role_id = role != nullptr ? std::optional(role->id) : std::nullopt,
-       .is_superuser = is_superuser}));
+  using Kind = SessionRequest::Kind;
+  SessionRequest request{.kind = kind, .process_id = process_id};
+  CO_ASSIGN_OR_RETURN(
+      request.is_superuser,
+      co_await (kind == Kind::kList ? HasCurrentRole(*this, sql::kStatisticsRoleName)
+                                    : IsCurrentSuperuser(*this)));
+  if (const sql::RoleDefinition* role = GetCatalog().FindRole(GetAccessContext().role))
+    request.role_id = role->id;
+  if (!request.is_superuser && (kind == Kind::kCancel || kind == Kind::kTerminate)) {
+    CO_ASSIGN_OR_RETURN(request.signalable_role_ids, co_await ListSignalableRoles(*this));
+  }
+  co_return co_await interrupter.RunInterruptibly(
+      host.GetDirectory().SendRequest(std::move(request)));
 }
 
 SessionActivity SessionState::DescribeActivity(bool includes_details) {

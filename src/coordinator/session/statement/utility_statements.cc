@@ -347,7 +347,8 @@ class UtilityRunner {
   Task<Status> RunDdl(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
     const bool is_strict = session_.GetAccessContext().is_strict;
-    if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node))
+    if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node);
+        setting != nullptr && !setting->connection_limit)
       CO_RETURN_IF_ERROR(CheckStoredSetting(setting->change, is_strict));
     CO_RETURN_IF_ERROR(CheckRoutineSettings(statement, is_strict));
     if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());

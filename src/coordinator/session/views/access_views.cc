@@ -4,6 +4,7 @@
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/views/statement_views.h"
 #include "runtime/concurrent_tasks.h"
+#include "sql/catalog/grants.h"
 #include "sql/catalog/row_policies.h"
 
 namespace snapshard {
@@ -51,7 +52,8 @@ class AccessReport {
 
   // The rows that a scan reads would reveal whether a hidden row matches its condition.
   bool IsVisible(const sql::TableDefinition& table) const {
-    return sql::HasPrivilege(*catalog_, access_, table, sql::kSelectPrivilege) &&
+    return (sql::HasPrivilege(*catalog_, access_, table, sql::kSelectPrivilege) ||
+            sql::HasRole(*catalog_, access_, sql::kStatisticsRoleName)) &&
            !sql::IsSubjectToRowSecurity(*catalog_, access_, table);
   }
 

@@ -6,6 +6,7 @@
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/views/storage_statistics.h"
 #include "runtime/concurrent_tasks.h"
+#include "sql/catalog/grants.h"
 #include "sql/dump/schema_dump.h"
 
 namespace snapshard {
@@ -22,7 +23,8 @@ Task<Result<Rows>> ReadNodes(SessionState& session) {
   const auto& describe_nodes = session.host.GetOptions().describe_nodes;
   if (!describe_nodes) co_return rows;
   const std::vector<NodeDescription> nodes = co_await describe_nodes();
-  CO_ASSIGN_OR_RETURN(const bool shows_addresses, co_await IsCurrentSuperuser(session));
+  CO_ASSIGN_OR_RETURN(const bool shows_addresses,
+                      co_await HasCurrentRole(session, sql::kStatisticsRoleName));
   for (const NodeDescription& node : nodes) {
     const bool has_group = node.node_id.role == NodeRole::kData;
     rows.push_back({Value::FromString(node.node_id.GetName()), Value::FromString(node.role),

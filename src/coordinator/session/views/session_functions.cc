@@ -183,7 +183,9 @@ Task<Result<Value>> SignalSession(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(kKind, process_id));
   if (reply.is_denied) {
     co_return MakeError(sql_state::kInsufficientPrivilege,
-                        "must be a superuser or the role of process {} to signal it", process_id);
+                        "must be a superuser, the role of process {}, or a member of "
+                        "pg_signal_backend if that is no superuser",
+                        process_id);
   }
   if (!reply.is_signaled) {
     session.SendNotice(

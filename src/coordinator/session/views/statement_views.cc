@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "coordinator/session/state/latest_privileges.h"
+#include "sql/catalog/grants.h"
 #include "sql/functions/function.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -18,11 +19,13 @@ Task<Result<std::vector<sql::Row>>> ReadStatements(SessionState& session) {
                       co_await QueryAllCoordinators(session, SessionRequest::Kind::kListStatements,
                                                     "its statements are missing"));
   CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(session));
+  CO_ASSIGN_OR_RETURN(const bool is_monitor,
+                      co_await HasCurrentRole(session, sql::kStatisticsRoleName));
   const ObjectId own_id = sql::GetRoleId(session.GetCatalog(), session.GetAccessContext().role);
   std::vector<sql::Row> rows;
   for (const StatementTotals& totals : reply.statements) {
     const ObjectId role_id = totals.role_id == 0 ? sql::kAdministratorId : totals.role_id;
-    const bool shows_text = is_superuser || role_id == own_id;
+    const bool shows_text = is_monitor || role_id == own_id;
     const auto call_count = static_cast<double>(totals.call_count);
     const double mean_ms = totals.total_ms / call_count;
     const double variance = totals.total_squared_ms / call_count - mean_ms * mean_ms;
