@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -26,6 +27,8 @@ Status ChangeSettings(const ast::SetVariable& change, bool is_superuser,
     });
     return {};
   }
+  // A coordinator of release 0.5.0 would ignore it.
+  if (IsRoleLimit(name)) RETURN_IF_ERROR(CheckClusterVersionIsActive(6));
   ASSIGN_OR_RETURN(std::string text, JoinVariableItems(name, change.values));
   const auto existing = std::ranges::find(settings, name, &StoredSetting::name);
   (existing != settings.end() ? *existing : settings.emplace_back()) = {name, std::move(text),

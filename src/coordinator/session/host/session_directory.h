@@ -16,6 +16,7 @@
 #include "common/functional.h"
 #include "common/task.h"
 #include "coordinator/session/host/login_throttle.h"
+#include "coordinator/session/host/role_queues.h"
 #include "coordinator/session/host/session_options.h"
 #include "coordinator/session/host/statement_statistics.h"
 #include "rpc/node_environment.h"
@@ -133,6 +134,7 @@ class SessionServerGroup {
 
   uint16_t GetLoopCount() const { return directories_.size(); }
   LoginThrottle& GetLoginThrottle() { return login_throttle_; }
+  RoleQueues& GetRoleQueues() { return role_queues_; }
   // `directory` is null once the loop's server is destroyed.
   void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
   // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
@@ -143,6 +145,7 @@ class SessionServerGroup {
   std::mutex mutex_;
   std::vector<SessionDirectory*> directories_;
   LoginThrottle login_throttle_;
+  RoleQueues role_queues_;
 };
 
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.

@@ -159,6 +159,17 @@ Task<Status> Session::ServeMessages() {
     } else if (message_count > kMaxUnpacedStepCount || HasLongText(*message)) {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
+    if (state_.variables.GetValues().max_concurrent_transaction_count > 0 && !role_ticket_ &&
+        StartsStatement(message->type) && !is_skipping_to_sync_ &&
+        state_.block.GetState() == BlockState::kIdle) [[unlikely]] {
+      const bool is_query = message->type == frontend::kQuery;
+      if (Status status = co_await AcquireRoleTicket(); !status.IsOk()) {
+        co_await RecoverFromError(std::move(status));
+        is_skipping_to_sync_ = !is_query;
+        if (is_query) SendReadyForQuery();
+        continue;
+      }
+    }
     if (state_.block.NeedsRequestIdentity() && StartsStatement(message->type) &&
         message->status.IsOk())
       IdentifyRequest(*message);
@@ -225,6 +236,28 @@ Task<Status> Session::ServeMessages() {
     }
     if (!status.IsOk()) is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status));
   }
+  co_return Status();
+}
+
+// The session has no snapshot and no row lock yet, so no holder of a ticket waits for it.
+Task<Status> Session::AcquireRoleTicket() {
+  SessionHost& host = state_.host;
+  role_ticket_.emplace(host.GetDirectory().GetGroup().GetRoleQueues(), host.GetLoop(),
+                       state_.roles.GetLoginRoleId(),
+                       state_.variables.GetValues().max_concurrent_transaction_count);
+  if (role_ticket_->IsAdmitted()) co_return Status();
+  // As a statement of its own, the wait has a timeout, can be canceled, and is in pg_stat_activity.
+  state_.SetStatementText(
+      std::make_shared<const std::string>("<waiting for snapshard.max_concurrent_transactions>"));
+  BeginStatement();
+  const Status status =
+      co_await state_.interrupter.RunInterruptibly(role_ticket_->WaitForAdmission());
+  if (!status.IsOk()) {
+    role_ticket_.reset();
+    co_return status;
+  }
+  state_.block.RollBack();
+  state_.EndStatement();
   co_return Status();
 }
 
@@ -350,6 +383,7 @@ void Session::SendReadyForQuery() {
   state_.EndRequest();
   ReportVariableChanges(state_, GetOutput());
   const BlockState state = state_.block.GetState();
+  if (state == BlockState::kIdle) role_ticket_.reset();
   if (listener_.GetUndeliveredSize() > 0 && state == BlockState::kIdle) {
     listener_.TakeNotifications(GetOutput(), ByteStream::kDrainThreshold);
     is_ready_for_query_postponed_ = listener_.GetUndeliveredSize() > 0;

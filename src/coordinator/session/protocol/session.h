@@ -66,6 +66,9 @@ class Session final : private NotificationHub::Listener::Handler {
   Task<> WaitForNotificationBacklog();
   Task<> SendPostponedReadyForQuery();
 
+  // Sets `role_ticket_`. After a failure, a statement has begun. Requires: no transaction is open.
+  Task<Status> AcquireRoleTicket();
+
   Task<> HandleQuery(std::string_view body);
   // The same on a replication connection.
   Task<> HandleReplicationQuery(std::string_view body);
@@ -124,6 +127,8 @@ class Session final : private NotificationHub::Listener::Handler {
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;
+  // With snapshard.max_concurrent_transactions, from a first statement to the next idle state.
+  std::optional<RoleQueues::Ticket> role_ticket_;
   NotificationHub::Listener listener_{state_.host.GetNotificationHub(), state_.identity.process_id,
                                       *this};
   bool is_ready_for_query_postponed_ = false;

@@ -273,6 +273,21 @@ Result<std::string> ParseReplicationRole(const Definition& definition, std::stri
   return MakeInvalidValueError(definition, text);
 }
 
+Result<std::string> ParseMaxWorkMemory(const Definition& definition, std::string_view text,
+                                       VariableValues& values) {
+  values.max_work_memory_bytes = 0;
+  if (text == "0") return std::string(text);
+  ASSIGN_OR_RETURN(const int64_t kilobytes, ParseQuantity(definition, text, kMemoryUnits, 64));
+  values.max_work_memory_bytes = kilobytes * 1024;
+  return FormatQuantity(kilobytes, kMemoryUnits);
+}
+
+Result<std::string> ParseMaxConcurrentTransactions(const Definition& definition,
+                                                   std::string_view text, VariableValues& values) {
+  ASSIGN_OR_RETURN(values.max_concurrent_transaction_count, ParseQuantity(definition, text, {}, 0));
+  return fmt::to_string(values.max_concurrent_transaction_count);
+}
+
 constexpr bool kReported = true;
 
 constexpr Definition kDefinitions[] = {
@@ -309,6 +324,9 @@ constexpr Definition kDefinitions[] = {
     {"session_replication_role", "origin", ParseReplicationRole},
     {"snapshard.delegate_calls", "on", ParseDelegateCalls},
     {"snapshard.legacy_letter_case", "off", ParseBoolean},
+    {"snapshard.max_concurrent_transactions", "0", ParseMaxConcurrentTransactions},
+    {"snapshard.max_statement_time", "0", ParseDuration<&VariableValues::max_statement_time>},
+    {"snapshard.max_work_mem", "0", ParseMaxWorkMemory},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
     {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},
     {"work_mem", "64MB", ParseWorkMemory},

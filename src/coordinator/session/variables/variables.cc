@@ -37,6 +37,21 @@ int64_t GetMemorySize(const VariableValues& values) {
   return size;
 }
 
+// Follows a change of `changed`. The texts keep the values that were requested.
+void ApplyRoleLimits(const VariableDefinition& changed, VariableValues& values) {
+  if (sql::IsRoleLimit(changed.name)) {
+    for (const std::string_view name : {"statement_timeout", "work_mem"}) {
+      const VariableDefinition& definition = *FindVariableDefinition(name);
+      CHECK_OK(definition.parse(definition, *values.GetText(name), values).GetStatus());
+    }
+  }
+  const auto apply_limit = []<typename Quantity>(Quantity& value, Quantity limit) {
+    if (limit != Quantity() && (value == Quantity() || value > limit)) value = limit;
+  };
+  apply_limit(values.statement_timeout, values.max_statement_time);
+  apply_limit(values.work_memory_bytes, values.max_work_memory_bytes);
+}
+
 bool IsSuperuser(const VariableValues& values) { return *values.GetText("is_superuser") == "on"; }
 
 Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues& values,
@@ -114,6 +129,7 @@ Status VariableValues::SetText(std::string_view name, std::string_view text) {
     ASSIGN_OR_RETURN(canonical_text, definition->parse(*definition, text, *this));
   }
   texts[ToLowerCase(name)] = std::move(canonical_text);
+  if (definition != nullptr) ApplyRoleLimits(*definition, *this);
   return {};
 }
 
