@@ -17,6 +17,9 @@ Counter written_bytes_counter("archive_written_bytes_total",
 
 using Content = std::tuple<ClusterVersion, std::string_view, std::string_view>;
 
+// It is part of the format, because the cipher authenticates it.
+std::string DescribeObject(const std::string& key) { return "archive object " + key; }
+
 std::string Compress(std::string_view content) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
@@ -48,14 +51,23 @@ Status WriteObjectBody(ObjectStore& store, const std::string& key, std::string_v
     return MakeError(sql_state::kProgramLimitExceeded, "archive object {} exceeds {} bytes", key,
                      kMaxContentSize);
   }
-  const std::string frame = Compress(content);
+  const std::string frame = store.GetCipher().Encrypt(DescribeObject(key), Compress(content));
   RETURN_IF_ERROR(store.Write(key, frame, mode));
   written_bytes_counter.Increment(frame.size());
   return {};
 }
 
 Result<std::string> ReadObjectBody(ObjectStore& store, const std::string& key) {
-  ASSIGN_OR_RETURN(const std::string frame, store.Read(key));
+  ASSIGN_OR_RETURN(std::string stored_bytes, store.Read(key));
+  // A damaged object could be replaced or skipped, and an intact one must not be.
+  if (store.GetCipher().HasKey() && !Decompress(stored_bytes).empty()) {
+    return MakeError(
+        sql_state::kConfigFileError,
+        "archive object {} is not encrypted: an encrypted archive needs a location of its own",
+        key);
+  }
+  ASSIGN_OR_RETURN(const std::string frame,
+                   store.GetCipher().Decrypt(DescribeObject(key), std::move(stored_bytes)));
   const std::string bytes = Decompress(frame);
   const Result<Content> content = Decode<Content>(bytes);
   if (!content.IsOk() || std::get<1>(*content) != key) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // An object is one Zstandard frame with a checksum. It holds the writer's cluster version, the
-// object's key, and a value in the encoding of common/codec.h.
+// object's key, and a value in the encoding of common/codec.h. The store's cipher encrypts that
+// frame.
 
 #include <optional>
 #include <string>
@@ -20,7 +21,7 @@ inline bool IsDamageOrLoss(const Status& status) {
 Status WriteObjectBody(ObjectStore& store, const std::string& key, std::string_view body,
                        WriteMode mode, ClusterVersion version = GetActiveClusterVersion());
 // Returns XX001 for a damaged object, and 0A000 for one above the active cluster version, unless
-// `store` activates that.
+// `store` activates that. Returns F0000 for an intact one that does not match the store's cipher.
 Result<std::string> ReadObjectBody(ObjectStore& store, const std::string& key);
 
 template <typename T>

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "crypto/file_cipher.h"
 
 namespace snapshard::archive {
 
@@ -48,8 +49,12 @@ class ObjectStore {
   // For a command, which belongs to no cluster: reading an object activates its cluster version.
   void EnableVersionActivation() { activates_versions_ = true; }
   bool ActivatesVersions() const { return activates_versions_; }
+  // For object_codec.h. Requires: no other thread uses the store yet.
+  void SetCipher(FileCipher cipher) { cipher_ = std::move(cipher); }
+  const FileCipher& GetCipher() const { return cipher_; }
 
  private:
+  FileCipher cipher_;
   bool activates_versions_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "cluster/files.h"
+#include "cluster/secrets.h"
 #include "crypto/crypto.h"
 #include "files/system_file_system.h"
 
@@ -34,20 +35,27 @@ Error MakeDamageError(const Path& path, std::string_view problem) {
                    problem);
 }
 
+// It is part of the format, because the cipher authenticates it.
+std::string DescribeFile(const std::string& name, const std::string& encryption_id) {
+  return name == kManifestFileName ? name : fmt::format("{} of backup {}", name, encryption_id);
+}
+
 std::string FormatManifest(const Manifest& manifest) {
   json::array chunks;
   for (const Chunk& chunk : manifest.chunks) {
     chunks.push_back(json::object{
         {"file", chunk.file_name}, {"table", chunk.copy_target}, {"row_count", chunk.row_count}});
   }
-  return serialize(
-      json::object{{"format_version", manifest.format_version},
-                   {"legacy_nullif", manifest.has_legacy_nullif},
-                   {"snapshot", manifest.snapshot},
-                   {"start_time", manifest.start_time},
-                   {"statements_before_data", json::value_from(manifest.statements_before_data)},
-                   {"chunks", chunks},
-                   {"statements_after_data", json::value_from(manifest.statements_after_data)}});
+  json::object document{
+      {"format_version", manifest.format_version},
+      {"legacy_nullif", manifest.has_legacy_nullif},
+      {"snapshot", manifest.snapshot},
+      {"start_time", manifest.start_time},
+      {"statements_before_data", json::value_from(manifest.statements_before_data)},
+      {"chunks", chunks},
+      {"statements_after_data", json::value_from(manifest.statements_after_data)}};
+  if (!manifest.encryption_id.empty()) document["encryption_id"] = manifest.encryption_id;
+  return serialize(document);
 }
 
 Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
@@ -68,6 +76,8 @@ Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
       .statements_after_data = value_to<Statements>(document.at("statements_after_data"))};
   if (const json::value* flag = document.as_object().if_contains("legacy_nullif"))
     manifest.has_legacy_nullif = flag->as_bool();
+  if (const json::value* id = document.as_object().if_contains("encryption_id"))
+    manifest.encryption_id = value_to<std::string>(*id);
   for (const json::value& chunk : document.at("chunks").as_array()) {
     manifest.chunks.push_back({value_to<std::string>(chunk.at("file")),
                                value_to<std::string>(chunk.at("table")),
@@ -79,6 +89,15 @@ Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
 }
 
 }  // namespace
+
+Result<FileCipher> ReadKeyFile(const std::string& name) {
+  return ReadFileCipher(cluster::Config{.file = std::filesystem::current_path() / "."}, name);
+}
+
+ArchiveWriter::ArchiveWriter(Path directory, FileCipher cipher)
+    : directory_(std::move(directory)),
+      cipher_(std::move(cipher)),
+      encryption_id_(cipher_.HasKey() ? absl::BytesToHexString(GenerateSecureBytes(16)) : "") {}
 
 Status ArchiveWriter::CreateDirectory() const {
   RETURN_IF_ERROR(cluster::CreatePrivateDirectories(directory_));
@@ -104,7 +123,8 @@ Status ArchiveWriter::WriteChunk(Chunk chunk, std::string_view rows) {
   const size_t size =
       ZSTD_compress(bytes.data(), bytes.size(), rows.data(), rows.size(), kCompressionLevel);
   CHECK(ZSTD_isError(size) == 0);
-  RETURN_IF_ERROR(WriteFile(chunk.file_name, std::string_view(bytes).substr(0, size)));
+  bytes.resize(size);
+  RETURN_IF_ERROR(WriteFile(chunk.file_name, std::move(bytes)));
   const std::lock_guard lock(mutex_);
   chunks_.push_back(std::move(chunk));
   return {};
@@ -112,6 +132,7 @@ Status ArchiveWriter::WriteChunk(Chunk chunk, std::string_view rows) {
 
 Status ArchiveWriter::Finish(Manifest manifest) {
   manifest.chunks = std::move(chunks_);
+  manifest.encryption_id = encryption_id_;
   std::ranges::sort(manifest.chunks, {}, &Chunk::file_name);
   RETURN_IF_ERROR(WriteFile(kManifestFileName, FormatManifest(manifest)));
   std::string lines;
@@ -119,7 +140,9 @@ Status ArchiveWriter::Finish(Manifest manifest) {
   return cluster::ReplaceFile(directory_ / kChecksumFileName, lines);
 }
 
-Status ArchiveWriter::WriteFile(const std::string& name, std::string_view contents) {
+Status ArchiveWriter::WriteFile(const std::string& name, std::string plaintext) {
+  const std::string contents =
+      cipher_.Encrypt(DescribeFile(name, encryption_id_), std::move(plaintext));
   RETURN_IF_ERROR(cluster::ReplaceFile(directory_ / name, contents));
   std::string checksum = ComputeChecksum(contents);
   const std::lock_guard lock(mutex_);
@@ -127,7 +150,7 @@ Status ArchiveWriter::WriteFile(const std::string& name, std::string_view conten
   return {};
 }
 
-Result<ArchiveReader> ArchiveReader::Open(const Path& directory) {
+Result<ArchiveReader> ArchiveReader::Open(const Path& directory, const std::string& key_file) {
   const Result<std::string> lines = cluster::ReadFile(directory / kChecksumFileName, kMaxFileSize);
   if (!lines.IsOk()) {
     return MakeError(sql_state::kDataCorrupted, "the backup is missing or incomplete: {}",
@@ -135,6 +158,7 @@ Result<ArchiveReader> ArchiveReader::Open(const Path& directory) {
   }
   ArchiveReader reader;
   reader.directory_ = directory;
+  ASSIGN_OR_RETURN(reader.cipher_, ReadKeyFile(key_file));
   for (const absl::string_view line : absl::StrSplit(*lines, '\n', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> fields = absl::StrSplit(line, "  ");
     reader.checksums_[fields.second] = fields.first;
@@ -161,8 +185,9 @@ Result<std::string> ArchiveReader::ReadFile(const std::string& name) const {
   const auto checksum = checksums_.find(name);
   if (checksum == checksums_.end()) return MakeDamageError(path, "has no checksum");
   ASSIGN_OR_RETURN(std::string contents, cluster::ReadFile(path, kMaxFileSize));
-  if (ComputeChecksum(contents) == checksum->second) return contents;
-  return MakeDamageError(path, "does not match its checksum");
+  if (ComputeChecksum(contents) != checksum->second)
+    return MakeDamageError(path, "does not match its checksum");
+  return cipher_.Decrypt(DescribeFile(name, manifest_.encryption_id), std::move(contents));
 }
 
 }  // namespace snapshard::backup

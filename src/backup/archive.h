@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "crypto/file_cipher.h"
 #include "files/file_system.h"
 
 namespace snapshard::backup {
@@ -29,15 +30,20 @@ struct Manifest {
   bool has_legacy_nullif = true;  // A server of data format 1 or 2 printed its views.
   std::string snapshot;           // As pg_current_snapshot() shows it.
   std::string start_time;
+  // Random, or empty without encryption. Each chunk authenticates it, so no other backup's fits.
+  std::string encryption_id;
   std::vector<std::string> statements_before_data;
   std::vector<Chunk> chunks;
   std::vector<std::string> statements_after_data;
 };
 
+// As cluster::ReadFileCipher(), for a path from the command line.
+Result<FileCipher> ReadKeyFile(const std::string& name);
+
 // Thread-safe.
 class ArchiveWriter {
  public:
-  explicit ArchiveWriter(Path directory) : directory_(std::move(directory)) {}
+  ArchiveWriter(Path directory, FileCipher cipher);
 
   // Refuses a directory that is not empty, and otherwise makes it so for any other backup.
   Status CreateDirectory() const;
@@ -46,9 +52,11 @@ class ArchiveWriter {
   Status Finish(Manifest manifest);
 
  private:
-  Status WriteFile(const std::string& name, std::string_view contents);
+  Status WriteFile(const std::string& name, std::string plaintext);
 
   Path directory_;
+  FileCipher cipher_;
+  std::string encryption_id_;
   std::mutex mutex_;                              // Guards the members below.
   std::map<std::string, std::string> checksums_;  // By file name.
   std::vector<Chunk> chunks_;
@@ -57,7 +65,7 @@ class ArchiveWriter {
 // Thread-safe. Every read verifies the file's checksum.
 class ArchiveReader {
  public:
-  static Result<ArchiveReader> Open(const Path& directory);
+  static Result<ArchiveReader> Open(const Path& directory, const std::string& key_file);
 
   const Manifest& GetManifest() const { return manifest_; }
   Result<std::string> ReadChunk(const Chunk& chunk) const;
@@ -66,6 +74,7 @@ class ArchiveReader {
   Result<std::string> ReadFile(const std::string& name) const;
 
   Path directory_;
+  FileCipher cipher_;
   std::map<std::string, std::string> checksums_;
   Manifest manifest_;
 };

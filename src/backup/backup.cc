@@ -206,7 +206,7 @@ Status BackUpOtherDatabases(const Options& options,
     if (status.HasCode(sql_state::kInvalidCatalogName)) {
       fmt::print(stderr, "backup: database \"{}\" has been dropped\n", name);
     } else if (status.HasCode(sql_state::kInvalidObjectDefinition) &&
-               ArchiveReader::Open(other.directory).IsOk()) {
+               ArchiveReader::Open(other.directory, other.key_file).IsOk()) {
       omission = status;
     } else {
       RETURN_IF_ERROR(status);
@@ -218,13 +218,14 @@ Status BackUpOtherDatabases(const Options& options,
 }  // namespace
 
 Status BackUp(const Options& options) {
+  ASSIGN_OR_RETURN(FileCipher cipher, ReadKeyFile(options.key_file));
   ASSIGN_OR_RETURN(std::vector<Client> clients, ConnectJobs(options, kTimeout));
   Manifest manifest;
   ASSIGN_OR_RETURN(std::vector<Step> steps, OpenSnapshot(clients, manifest));
   ASSIGN_OR_RETURN(manifest.has_legacy_nullif, HasLegacyNullIf(clients.front()));
   ASSIGN_OR_RETURN(const auto other_databases, clients.front().ListOtherDatabases());
   const std::vector<Part> parts = ListParts(steps);
-  ArchiveWriter writer(cluster::MakeAbsolute(options.directory));
+  ArchiveWriter writer(cluster::MakeAbsolute(options.directory), std::move(cipher));
   RETURN_IF_ERROR(writer.CreateDirectory());
   std::atomic<uint64_t> row_count = 0;
   std::atomic<uint64_t> rejected_row_count = 0;

@@ -15,6 +15,7 @@ struct Options {
   size_t job_count = 8;
   bool is_single_database = false;      // A backup omits the other databases.
   std::optional<std::string> database;  // Replaces that of the URLs.
+  std::string key_file;                 // Empty if the backup is not encrypted.
 };
 
 // In a backup, it has the backup of each other database.

@@ -265,7 +265,8 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
 }  // namespace
 
 Status Restore(const Options& options) {
-  ASSIGN_OR_RETURN(const ArchiveReader reader, ArchiveReader::Open(options.directory));
+  ASSIGN_OR_RETURN(const ArchiveReader reader,
+                   ArchiveReader::Open(options.directory, options.key_file));
   ASSIGN_OR_RETURN(std::vector<Client> clients, ConnectJobs(options, kTimeout));
   RETURN_IF_ERROR(CheckTargetIsEmpty(clients.front()).GetStatus());
   RETURN_IF_ERROR(ProcessChunks(

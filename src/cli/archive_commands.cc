@@ -182,6 +182,8 @@ void AddArchiveCommands(CLI::App& parent, void (*handle_result)(const Status&)) 
         ->required();
     app.add_option("--credentials-file", options->source.archive_credentials_file,
                    "A file with ACCESS_KEY:SECRET_KEY, for a URL");
+    app.add_option("--key-file", options->source.archive_key_file,
+                   "The keys of an encrypted archive");
     app.add_option("--region", options->source.archive_region,
                    "The bucket's region (default us-east-1)");
     app.add_option("--cluster-id", options->cluster_id,

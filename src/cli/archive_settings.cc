@@ -6,10 +6,12 @@
 #include "archive/s3/s3_store.h"
 #include "cluster/config_file.h"
 #include "cluster/secrets.h"
+#include "common/logging.h"
 
 namespace snapshard::cli {
+namespace {
 
-Result<std::unique_ptr<archive::ObjectStore>> CreateObjectStore(const cluster::Config& config) {
+Result<std::unique_ptr<archive::ObjectStore>> CreatePlainStore(const cluster::Config& config) {
   const std::string& location = config.archive_location;
   if (location.find("://") == std::string::npos)
     return archive::CreateDirectoryStore(config.ResolvePath(location));
@@ -30,7 +32,22 @@ Result<std::unique_ptr<archive::ObjectStore>> CreateObjectStore(const cluster::C
         sql_state::kConfigFileError,
         "an archive at a URL needs archive_credentials_file, or --credentials-file in a command");
   }
+  if (location.starts_with("http://")) {
+    LogWarning("the archive at {} uses http://, so the network can {}: use https://",
+               options.endpoint,
+               config.archive_key_file.empty() ? "read and change all rows and password verifiers"
+                                               : "withhold or replay its objects");
+  }
   return CreateS3Store(std::move(options));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<archive::ObjectStore>> CreateObjectStore(const cluster::Config& config) {
+  ASSIGN_OR_RETURN(auto store, CreatePlainStore(config));
+  ASSIGN_OR_RETURN(FileCipher cipher, ReadFileCipher(config, config.archive_key_file));
+  store->SetCipher(std::move(cipher));
+  return store;
 }
 
 archive::ArchiveOptions BuildArchiveOptions(const cluster::Config& config) {

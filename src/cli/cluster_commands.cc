@@ -70,6 +70,8 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
 }
 
 void CopyArchiveSettings(const Config& source, Config& config) {
+  if (!source.archive_key_file.empty())
+    config.archive_key_file = source.ResolvePath(source.archive_key_file);
   if (source.archive_location.find("://") == std::string::npos) {
     config.archive_location = source.ResolvePath(source.archive_location);
   } else {

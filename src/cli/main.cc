@@ -280,6 +280,7 @@ void AddBackupCommand(CLI::App& parent, const std::string& name, const std::stri
   if (run == backup::BackUp)
     app.add_flag("--single-database", options->is_single_database,
                  "Omit the databases that the URL does not name");
+  app.add_option("--key-file", options->key_file, "The keys of an encrypted backup");
   app.add_option("DIRECTORY", options->directory, "The backup's directory")->required();
   app.callback([run, options] { ExitOnError(run(*options)); });
 }

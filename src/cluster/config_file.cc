@@ -50,6 +50,7 @@ void VisitSettings(auto& config, auto visit) {
   visit("drain_timeout_ms", config.drain_timeout_ms, 0, kMaxDurationMs);
   visit("archive_location", config.archive_location);
   visit("archive_credentials_file", config.archive_credentials_file);
+  visit("archive_key_file", config.archive_key_file);
   visit("archive_region", config.archive_region);
   visit("archive_interval_ms", config.archive_interval_ms, 10, 60'000);
   visit("archive_backup_interval_s", config.archive_backup_interval_s, 1, 1 << 25);

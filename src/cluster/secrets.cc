@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -119,6 +120,26 @@ Status CheckKeyChange(const std::vector<std::string>& old_keys,
 
 Result<std::string> ReadArchiveCredentials(const Config& config) {
   return ReadSecretFile(config, config.archive_credentials_file, 1);
+}
+
+Result<FileCipher> ReadFileCipher(const Config& config, const std::string& name) {
+  if (name.empty()) return FileCipher();
+  const Path path = config.ResolvePath(name);
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  RETURN_IF_ERROR(CheckSecretFileAccess(config, path));
+  std::vector<std::string> keys = absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  const auto is_key = [](const std::string& line) {
+    return line.size() == 2 * FileCipher::kKeySize &&
+           std::ranges::all_of(line, absl::ascii_isxdigit);
+  };
+  if (keys.empty() || !std::ranges::all_of(keys, is_key)) {
+    return MakeError(sql_state::kConfigFileError,
+                     "each line of \"{}\" must be a key of 64 hexadecimal digits, as from `openssl "
+                     "rand -hex 32`",
+                     path.string());
+  }
+  for (std::string& key : keys) key = absl::HexStringToBytes(key);
+  return FileCipher(std::move(keys));
 }
 
 Result<std::string> ReadPassword(const Config& config) {

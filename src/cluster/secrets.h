@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "crypto/file_cipher.h"
 
 namespace snapshard::cluster {
 
@@ -16,6 +17,8 @@ Status GenerateSecrets(const Config& config);
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
 Result<std::string> ReadArchiveCredentials(const Config& config);
+// Each line of the file `name` is a key of 64 hexadecimal digits. An empty `name` gives no key.
+Result<FileCipher> ReadFileCipher(const Config& config, const std::string& name);
 
 // Returns the cluster key, followed by the one in the file with the suffix ".alternate", if any.
 Result<std::vector<std::string>> ReadClusterKeys(const Config& config);
