@@ -32,7 +32,8 @@ def test_a_role_cannot_change_its_limit(cluster):
             connection.execute(statement)
     with pytest.raises(psycopg.OperationalError, match="cannot be set at start-up"):
         connect(options="-c snapshard.max_work_mem=0")
-    for statement in ["ALTER ROLE finance RESET ALL", "RESET snapshard.max_work_mem", "DISCARD ALL"]:
+    for statement in ["ALTER ROLE finance RESET ALL", "RESET snapshard.max_work_mem",
+                      "DISCARD ALL"]:
         connection.execute(statement)
         for session in [connection, connect()]:
             assert session.execute("SHOW snapshard.max_work_mem").fetchone() == ("1MB",)
