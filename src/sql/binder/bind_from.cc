@@ -183,7 +183,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is an index", relation.GetName());
   }
   const OwnedObject& object = relation.GetOwnedObject();
-  const Status denial =
+  Status denial =
       CheckPrivilege(catalog_, *access_, object, kSelectPrivilege, relation.GetKindName());
   if (!denial.IsOk() && !HasAnyColumnPrivilege(catalog_, *access_, relation, kSelectPrivilege))
     return denial;

@@ -256,8 +256,8 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   return {};
 }
 
-const std::string& StatementBinder::GetScalarColumnName(const RoutineDefinition& routine,
-                                                        const std::string& call_name) {
+std::string StatementBinder::GetScalarColumnName(const RoutineDefinition& routine,
+                                                 const std::string& call_name) {
   // The only output parameter names the column.
   for (const RoutineParameter& parameter : routine.parameters) {
     if (parameter.IsOutput() && !parameter.name.empty()) return parameter.name;

@@ -264,8 +264,8 @@ class StatementBinder {
                                                    const std::string& name, Project& fields,
                                                    NamedExpressions& columns);
   // The name of the only column of a function that returns no row.
-  static const std::string& GetScalarColumnName(const RoutineDefinition& routine,
-                                                const std::string& call_name);
+  static std::string GetScalarColumnName(const RoutineDefinition& routine,
+                                         const std::string& call_name);
 
   // inline_routine.cc
   ExpressionResult InlineRoutineCall(const RoutineCall& call);
