@@ -106,8 +106,8 @@ def test_a_ledger_moves_in_and_back_while_each_step_is_interrupted(tmp_path, ser
     cluster = start_cluster()
     with contextlib.closing(Migration(tmp_path, server, cluster)) as migration:
         target_url = migration.target_urls[1]
-        migration.query_source(SCHEMA + "; REVOKE USAGE ON LANGUAGE sql FROM PUBLIC")
-        assert "unsupported: REVOKE ALL ON LANGUAGE" in migration.assess(check=False).stdout
+        migration.query_source(SCHEMA + "; GRANT SELECT ON checked TO pg_read_all_data")
+        assert "unsupported: GRANT SELECT ON" in migration.assess(check=False).stdout
         migration.add_replacement(BLOCKING_TRIGGER)
         migration.run("assess")
         with run_ledger_load(migration.source_url, migration.target_urls) as load:
