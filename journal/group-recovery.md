@@ -29,6 +29,8 @@ A first rule accepted any log whose last term was at least that of the last comm
 The test of that case found a loss in the archive itself. A member that stopped uploaded the empty entries of those terms, and one replaced the object with the real commit, because the head had not covered it yet.
 A stop now uploads only up to the last term whose registration the group has logged.
 
+With agents and under transfers, the survivor was stopped for over 3 s, then one more member, and 0.8 s later the primary. In two runs the archive added 1,045 and 2,292 entries, writes resumed within 3 s of the command's end, and every acknowledged transfer was there.
+
 ## Not done
 
 The command is not in the random simulation: it runs on a stopped member's files, and what follows is the replacement of two members. It was not timed on a large store.

@@ -55,6 +55,23 @@ A group has three member indexes, so the first version fenced the old member bef
 
 The group still has two current copies while the successor fetches the changed files and catches up, as during a restart. If compactions rewrite the store as fast as it is copied, that takes as long as the last download.
 
+With 318 MB at 16 MiB/s, two clients and a loaded machine, one run each: the group had two current members for 19.2 s before, and now for 1.1 s. The drain took 21 s before, and now 36 s.
+
+## An independent history
+
+Model-run, by a tester that did not write the agents, with a recorder and checks that share no code with the project. Hosts were network namespaces, the delays were 3 and 14 s, and the machine had two to three runnable threads for each core.
+In each round a host was killed, silenced or cut off. After 9 s another one restarted with its current disk, an empty one, or an old image of the whole machine, including `membership.toml`. Some dead hosts returned during a second such rollback. Every fourth round drained a host. Only spare hosts were added.
+
+| Binary | Rounds | Transactions, committed | Lost commits or wrong answers | Longest outage, from the second host's start |
+|---|---|---|---|---|
+| Before the confirmation of generations | 8 destroyed, 2 drained | 133,153, 111,402 | None | 2.8 s |
+| With it | A rolling upgrade from 0.5.0 to agents, 5 destroyed, 1 drained | 149,448, 127,605 | None | 4.9 s |
+| After the agent stopped retrying a silent manager | The same | 149,097, 127,308 | None | 3.6 s |
+
+The last two runs fail the checker's limit of 3 s, which it has for the loss of one zone. The limit for a second failure is 10 s. Each of the long outages had a silent host, which probably costs the agent a timeout of 1 s before it starts the manager.
+
+A standby cluster with agents and its source each lost two hosts in turn, under transfers. Both replaced the members, and the standby showed the latest transfers within 0.3 s at each check.
+
 ## Not built
 
 - **A power loss with one dead machine and no command.** Two restarted members cannot exclude that the third had a commit with one of them, whose disk is old. A data group could resume if its better log reaches the write position that the

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from support.archive import Archive, enable_archive, read_transaction_id, read_transfer_ids
-from support.cluster import BINARY, wait_until
+from support.cluster import BINARY, reserve_cluster, wait_until
 from support.wallet import create_accounts
 
 HOST_ARGUMENTS = ["--hosts", "127.0.0.1,127.0.0.1"]
@@ -25,13 +25,15 @@ def archive(tmp_path):
 
 
 @pytest.fixture
-def cluster(start_cluster, archive):
-    cluster = start_cluster(coordinators=1)
-    enable_archive(cluster, archive.location)
-    create_accounts(cluster.connect())
-    archive.wait_until_archived()
-    cluster.wait_until_recovered()
-    return cluster
+def cluster(archive, tmp_path):
+    with reserve_cluster(tmp_path / "source") as cluster:
+        cluster.run("init", "--hosts", "127.0.0.1", "--coordinators", 1, "--event-loops", 2,
+                    "--port", cluster.first_port)
+        enable_archive(cluster, archive.location, is_new_cluster=True)
+        create_accounts(cluster.connect())
+        archive.wait_until_archived()
+        cluster.wait_until_recovered()
+        yield cluster
 
 
 def commit_transfer(cluster, transfer_id):

@@ -42,12 +42,12 @@ class Archive:
             cluster.run("verify")
 
 
-def enable_archive(cluster, location, binary=None, **settings):
+def enable_archive(cluster, location, binary=None, is_new_cluster=False, **settings):
     settings = {"archive_location": str(location), "archive_interval_ms": 50} | settings
     lines = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
     text = re.sub(r"(?m)^archive_.*\n", "", cluster.config_file.read_text())
     cluster.config_file.write_text(lines + text)
-    cluster.run("down")
+    cluster.run("prepare" if is_new_cluster else "down")
     cluster.run("up", binary=binary)
 
 
