@@ -7,8 +7,9 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from support.cluster import run_snapshard
+from support.cluster import reserve_cluster, run_snapshard
 from support.postgresql import PROGRAM_DIRECTORY
+from support.releases import get_released_binary
 
 ROLES = """
 CREATE USER owner PASSWORD 'password';
@@ -232,3 +233,25 @@ def test_a_column_grant_reveals_no_other_column_and_ends_in_an_open_transaction(
         guest.execute("SELECT tries FROM pins")
     guest.close()
     administrator.execute("DROP TABLE pins; DROP ROLE guest")
+
+
+def test_the_stored_features_need_cluster_version_6(tmp_path):
+    statements = [
+        "GRANT SELECT (id) ON cards TO clerk", "REVOKE CONNECT ON DATABASE snapshard FROM PUBLIC",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk", "GRANT pg_monitor TO clerk",
+        "ALTER ROLE clerk CONNECTION LIMIT 1", "ALTER ROLE clerk VALID UNTIL 'infinity'",
+        "ALTER DATABASE snapshard CONNECTION LIMIT 1",
+        "ALTER ROLE clerk SET snapshard.max_work_mem = '1MB'"]
+    old_binary = get_released_binary("85d957d2")
+    with reserve_cluster(tmp_path, 1, 1) as cluster:
+        cluster.run("up", "--groups", 1, "--coordinators", 1, "--port", cluster.first_port,
+                    binary=old_binary)
+        cluster.run("down", binary=old_binary)
+        cluster.run("up")
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE cards (id int); CREATE ROLE clerk CONNECTION LIMIT -1; "
+                           "GRANT CONNECT ON DATABASE snapshard TO clerk")
+        for expected_code in ["0A000", None]:
+            for statement in statements:
+                assert run_step(connection, statement)[0] == expected_code, statement
+            cluster.run("raise-version")

@@ -13,6 +13,11 @@ CREATE ROLE snapshard_audit;
 CREATE USER teller PASSWORD 'teller secret';
 CREATE TABLE cards (id int PRIMARY KEY, number text);
 CREATE TABLE accounts (id int PRIMARY KEY, balance int, card_id int REFERENCES cards);
+CREATE TABLE holders (id int PRIMARY KEY);
+CREATE TABLE tokens (id int REFERENCES holders ON DELETE CASCADE);
+INSERT INTO holders VALUES (1);
+INSERT INTO tokens VALUES (1);
+GRANT DELETE ON tokens TO snapshard_audit;
 CREATE TABLE events (id int, day int) PARTITION BY RANGE (day);
 CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (0) TO (10);
 INSERT INTO cards VALUES (1, 'secret number');
@@ -146,6 +151,8 @@ WRITE = ("write", "public.cards")
     ("REFRESH MATERIALIZED VIEW card_copy", {READ}),
     ("INSERT INTO cards VALUES (2, 'secret')", {WRITE}),
     ("UPDATE cards SET number = number WHERE id = 1 RETURNING number", {READ, WRITE}),
+    ("MERGE INTO accounts USING cards ON cards.id = card_id WHEN MATCHED THEN DELETE", {READ}),
+    ("DELETE FROM holders", {("write", "public.tokens")}),
     ("SELECT * FROM events_1", {("read", "public.events_1")}),
     ("INSERT INTO events VALUES (1, 1)", set()),
     ("INSERT INTO accounts VALUES (2, 0, 1)", set()),

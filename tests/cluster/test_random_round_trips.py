@@ -72,6 +72,9 @@ CHOICES = {
         "ALTER DOMAIN $object ADD CHECK (VALUE < $number) $validity",
         "ALTER DOMAIN $object SET DEFAULT $number", "DROP TYPE $object",
         "GRANT SELECT ON $table TO clerk", "COMMENT ON COLUMN $table.$column IS '$number'",
+        "GRANT SELECT ($column), UPDATE ($column2) ON $table TO clerk",
+        "REVOKE UPDATE ON $table FROM clerk",
+        "ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO clerk",
     ],
     "insert": ["INSERT INTO $table VALUES (1, 2, 3), (2, 3, 1), (3, $number, 2)"],
 }
@@ -85,6 +88,8 @@ CATALOG_QUERIES = [
     "FROM pg_constraint",
     "SELECT oid::regclass, relkind, pg_get_userbyid(relowner), "
     "has_table_privilege('clerk', oid, 'select') FROM pg_class WHERE oid >= 16384",
+    "SELECT attrelid::regclass, attname, attacl::text FROM pg_attribute WHERE attacl IS NOT NULL",
+    "SELECT defaclnamespace::regnamespace, defaclacl::text FROM pg_default_acl",
     "SELECT schema_name, table_name, method, column_name FROM snapshard_distribution",
     "SELECT enumtypid::regtype, array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum "
     "GROUP BY 1",
