@@ -199,3 +199,22 @@ def test_a_record_goes_to_the_node_log_if_the_file_cannot_be_opened(cluster):
     finally:
         moved_directory.rename(directory)
     assert "CREATE SCHEMA fallback" in cluster.read_log("coordinator-0")
+
+
+def test_a_flood_of_failed_logins_is_counted(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    url = cluster.get_urls()[0]
+    attempt_count = 0
+
+    def fail_logins():
+        nonlocal attempt_count
+        for _ in range(200):
+            attempt_count += 1
+            with pytest.raises(psycopg.OperationalError, match="physical replication"):
+                psycopg.connect(url, replication="on", sslmode="disable")
+        return any("omitted_count" in record for record in read_records(cluster))
+
+    wait_until(fail_logins)
+    omitted_count = cluster.get_metrics("coordinator-0")[
+        "snapshard_coordinator_audit_omitted_logins_total"]
+    assert len(read_records(cluster)) + omitted_count == attempt_count

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "common/logging.h"
 #include "common/metrics.h"
@@ -24,6 +25,12 @@ namespace {
 constexpr std::array<std::string_view, 8> kEventNames = {
     "login", "failed_login", "ddl", "role", "denied", "read", "write", "commit"};
 
+// A client without a password must not be able to fill the disk.
+constexpr std::chrono::milliseconds kFailedLoginInterval(100);
+constexpr int kMaxFailedLoginBurst = 1000;
+
+Counter omitted_login_counter("coordinator_audit_omitted_logins_total",
+                              "Failed logins that exceeded the audit log's rate limit.");
 Counter write_failure_counter("coordinator_audit_write_failures_total",
                               "Audit records that could not be appended to the audit log.");
 
@@ -50,6 +57,9 @@ Result<AuditLog::EventMask> AuditLog::ParseEvents(std::string_view text) {
 
 void AuditLog::WriteRecord(AuditEvent event, std::chrono::system_clock::time_point time,
                            std::span<const AuditField> fields) {
+  const std::optional<int64_t> omitted_count =
+      event == AuditEvent::kFailedLogin ? AdmitFailedLogin() : 0;
+  if (!omitted_count) return;
   const std::string time_text =
       absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
   boost::json::object record{{"time", time_text},
@@ -59,6 +69,7 @@ void AuditLog::WriteRecord(AuditEvent event, std::chrono::system_clock::time_poi
     if (value != decltype(value)(std::string_view()))
       std::visit([&](auto contents) { record[name] = contents; }, value);
   }
+  if (*omitted_count > 0) record["omitted_count"] = *omitted_count;
   // JSON allows these in a string, and some readers end a line at them.
   const std::string line = absl::StrReplaceAll(
       serialize(record),
@@ -67,6 +78,18 @@ void AuditLog::WriteRecord(AuditEvent event, std::chrono::system_clock::time_poi
   if (status.IsOk()) return;
   write_failure_counter.Increment();
   LogError("{}; audit record: {}", status.GetError().message, line);
+}
+
+std::optional<int64_t> AuditLog::AdmitFailedLogin() {
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (failed_login_time_ - now >= kMaxFailedLoginBurst * kFailedLoginInterval) {
+    omitted_login_counter.Increment();
+    ++omitted_login_count_;
+    return std::nullopt;
+  }
+  failed_login_time_ = std::max(failed_login_time_, now) + kFailedLoginInterval;
+  return std::exchange(omitted_login_count_, 0);
 }
 
 // Each record opens the file, so that a log shipper may move or remove it at any time.

@@ -5,8 +5,8 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
-#include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,11 +49,13 @@ class AuditLog {
   bool IsEnabled(AuditEvent event) const { return (events_ >> static_cast<int>(event) & 1) != 0; }
 
   // The kernel has the record on return. If the file cannot be written, the record goes to the
-  // node's log. Empty strings are omitted.
+  // node's log. Empty strings are omitted, and so is a flood of failed logins.
   void WriteRecord(AuditEvent event, std::chrono::system_clock::time_point time,
                    std::span<const AuditField> fields);
 
  private:
+  // Returns nothing if the record must be omitted, and otherwise how many were since the last one.
+  std::optional<int64_t> AdmitFailedLogin();
   Status AppendLine(const std::string& date, std::string line);
 
   const Path directory_;
@@ -61,6 +63,9 @@ class AuditLog {
   std::atomic<EventMask> events_ = 0;
   std::mutex mutex_;               // Guards the members below.
   bool has_partial_line_ = false;  // A failed write may have left one.
+  // Each recorded failed login advances it by a fixed interval.
+  std::chrono::steady_clock::time_point failed_login_time_;
+  int64_t omitted_login_count_ = 0;
 };
 
 }  // namespace snapshard
