@@ -29,6 +29,10 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
       join_ = CreateJoin(kJoinChild, UINT64_MAX);
       co_return {};
     }
+    if (GetSpentCost() < operation_.scan_start_cost) {
+      ContinueLookups();
+      co_return {};
+    }
     const size_t right_column_count = join.children[1].columns.size();
     if (!right_) {
       right_.emplace(CreateOperator(join.children[1], state_), state_);
@@ -76,17 +80,24 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
                           std::move(right));
   }
 
+  // Of the look-ups so far. Each further match may have been fetched through a secondary index.
+  uint64_t GetSpentCost() const {
+    return left_row_count_ * GetLookupCost() +
+           (joined_row_count_ - std::min(joined_row_count_, left_row_count_)) *
+               physical::AdaptiveJoin::kLocalLookupCost;
+  }
+
+  void ContinueLookups() {
+    join_ = CreateJoin(kLookupChild, left_row_count_);
+    left_row_count_ *= 2;
+  }
+
   // Sets `join_` once the next step is known.
   Status ReadRightRows(size_t column_count) {
-    // Each further match of a look-up may have been fetched through a secondary index.
-    const uint64_t lookup_cost =
-        left_row_count_ * GetLookupCost() +
-        (joined_row_count_ - std::min(joined_row_count_, left_row_count_)) *
-            physical::AdaptiveJoin::kLocalLookupCost;
+    const uint64_t lookup_cost = GetSpentCost();
     for (; right_->HasRow(); right_->Advance()) {
       if (right_rows_.rows.GetRowCount() >= lookup_cost) {
-        join_ = CreateJoin(kLookupChild, left_row_count_);
-        left_row_count_ *= 2;
+        ContinueLookups();
         return {};
       }
       right_size_bytes_ += GetMemorySize(right_->GetRow()) + HashIndex::kBytesPerRow;

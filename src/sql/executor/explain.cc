@@ -182,9 +182,10 @@ class NodeDescriber : NodeFormatter {
       const bool is_absent = part->kind == ExpressionKind::kConstant && part->value.IsNull();
       return is_absent ? "" : fmt::format(" {} {}", label, Format(part));
     };
-    return fmt::format("{}Limit:{}{}", limit.is_partial ? "Partial " : "",
-                       format_part("count", limit.limit.count),
-                       format_part("offset", limit.limit.offset));
+    return fmt::format(
+        "{}Limit:{}{}", limit.is_partial ? "Partial " : "",
+        format_part(limit.counts_peer_groups ? "peer groups" : "count", limit.limit.count),
+        format_part("offset", limit.limit.offset));
   }
 
   std::string operator()(const Append&) const { return "Append"; }

@@ -234,8 +234,10 @@ struct Distinct {
 struct Limit {
   RowLimit limit;
   std::vector<Position> tie_keys;
-  bool is_partial = false;  // Keeps the first `offset` rows too, for a Limit above.
+  bool is_partial = false;          // Keeps the first `offset` rows too, for a Limit above.
+  bool counts_peer_groups = false;  // As in the logical Limit.
   SNAPSHARD_FIELDS(limit, tie_keys, is_partial)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(counts_peer_groups))
 };
 
 // The rows of each child in turn.
@@ -288,6 +290,8 @@ struct AdaptiveJoin {
 
   // Otherwise it keeps the order of child 0, and uses child 2 only within the memory budget.
   bool may_spill = false;
+  // Not encoded. The look-ups that precede the scan of the right side have this cost.
+  size_t scan_start_cost = 0;
   SNAPSHARD_FIELDS(may_spill)
 };
 
@@ -462,6 +466,8 @@ struct Remote : CoordinatorOnly {
   std::vector<OrderedPosition> merge_keys;  // If not empty, the order of each group's rows.
   // The key of a kKeyArray route is a parameter, of which a group needs only its own elements.
   bool partitions_key_array = false;
+  // Each row is costly to find, so a group first sends only its expected share of a merged page.
+  bool divides_first_chunk = false;
   SNAPSHARD_FIELDS(call)
 };
 

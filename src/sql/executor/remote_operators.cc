@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/remote_call.h"
@@ -53,6 +54,13 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
       return {};
     }
     ASSIGN_OR_RETURN(const GroupRange groups, EvaluateRoute(call.route, state_));
+    if (operation_.divides_first_chunk) {
+      // With this margin, few groups need a second chunk if the rows are spread at random.
+      const double share =
+          static_cast<double>(first_chunk_row_count_) / (groups.end - groups.begin);
+      first_chunk_row_count_ = std::min(
+          first_chunk_row_count_, static_cast<size_t>(std::ceil(share + 1.5 * std::sqrt(share))));
+    }
     for (GroupId group = groups.begin; group < groups.end; ++group) Send(group);
     return {};
   }

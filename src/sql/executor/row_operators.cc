@@ -276,14 +276,17 @@ class LimitOperator final : public NodeOperator<physical::Limit> {
   void KeepRows(RowBatch& batch, uint64_t start, uint64_t end) {
     const Positions ties = operation_.tie_keys;
     size_t kept_row_count = 0;
-    for (size_t index = 0; index < batch.GetRowCount(); ++index, ++next_index_) {
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
       const std::span<Value> row = batch.GetRow(index);
-      if (next_index_ < start) continue;
-      if (next_index_ >= end && (ties.empty() || CompareKeys(row, ties, last_row_, ties) != 0)) {
-        is_finished_ = true;
-        break;
+      if (last_row_.empty() || CompareKeys(row, ties, last_row_, ties) != 0) {
+        if (next_index_ >= end) {
+          is_finished_ = true;
+          break;
+        }
+        if (next_index_++ < start) continue;
+        if (!ties.empty() && (next_index_ == end || operation_.counts_peer_groups))
+          last_row_.assign(row.begin(), row.end());
       }
-      if (next_index_ + 1 == end && !ties.empty()) last_row_.assign(row.begin(), row.end());
       if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
       ++kept_row_count;
     }
@@ -293,7 +296,7 @@ class LimitOperator final : public NodeOperator<physical::Limit> {
   OperatorPtr input_;
   std::optional<EvaluatedLimit> limit_;
   uint64_t next_index_ = 0;
-  Row last_row_;
+  Row last_row_;  // Unless it is empty, its peers are kept without being counted.
 };
 
 class AppendOperator final : public NodeOperator<physical::Append> {

@@ -211,6 +211,7 @@ struct Limit {
   std::vector<SortKey> tie_keys;  // WITH TIES.
   // It then has no count and no offset. Only conditions that cannot reveal a row move below it.
   bool is_security_barrier = false;
+  bool counts_peer_groups = false;  // Adjacent rows that are equal in `tie_keys` count as one.
   SNAPSHARD_FIELDS(count, offset, tie_keys)
 };
 

@@ -1,6 +1,7 @@
 // Chooses the method and the site of each join.
 
 #include "sql/planner/estimation.h"
+#include "sql/planner/on_demand_locks.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
 
@@ -12,6 +13,8 @@ using physical::ApplyKind;
 // With this few left rows, filtered scans of the right side beat sending all of it.
 constexpr double kMaxRowCountForRepeatedScans = 2;
 constexpr double kMaxRowCountForPlainLookups = 20;
+constexpr double kFirstBatchRowCount = 4096;  // From several groups.
+constexpr double kMaxScanStartCost = 200000;  // It bounds the loss from a wrong estimate.
 
 ApplyKind GetApplyKind(JoinKind kind) {
   if (kind == JoinKind::kInner) return ApplyKind::kInner;
@@ -55,7 +58,21 @@ class JoinBuilder {
   }
 
   Subplan Build() {
-    if (IsRedundant()) return builder_.Build(left_node_, request_);
+    Subplan plan = BuildJoin();
+    for (OrderedColumn& key : plan.order) {
+      const auto entry = replaced_order_columns_.find(key.column);
+      if (entry != replaced_order_columns_.end()) key.column = entry->second;
+    }
+    return plan;
+  }
+
+ private:
+  Subplan BuildJoin() {
+    if (IsRedundant()) {
+      Request left_request = request_;
+      left_request.sorted_limit.reset();
+      return builder_.Build(left_node_, left_request);
+    }
     const ColumnSet right_outer_columns = analysis_.GetOuterColumns(right_node_);
     AddColumns(right_outer_columns, columns_);
     const bool is_lateral = Intersects(right_outer_columns, left_columns_);
@@ -97,7 +114,6 @@ class JoinBuilder {
     return left;
   }
 
- private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
 
   // Whether it is a left join by a unique key, none of whose right columns is used.
@@ -159,10 +175,28 @@ class JoinBuilder {
                                               : IsIndexLookup(whole, lookup);
   }
 
+  // The left rows can supply the order of a right column that equals one of theirs.
+  void ReplaceRightOrderColumns(Ordering& order) {
+    for (OrderedColumn& key : order) {
+      for (size_t index = 0; index < right_keys_.size(); ++index) {
+        const std::optional<ColumnId> column = GetColumn(left_keys_[index]);
+        if (GetColumn(right_keys_[index]) != key.column || !column ||
+            !left_columns_.contains(*column) || !request_.columns.contains(key.column) ||
+            analysis_.MakeReference(*column)->type != analysis_.MakeReference(key.column)->type ||
+            std::ranges::count(order, *column, &OrderedColumn::column) > 0)
+          continue;
+        replaced_order_columns_[*column] = std::exchange(key.column, *column);
+        break;
+      }
+    }
+  }
+
   // Look-ups keep the order of the left rows, so under a LIMIT only the first ones are joined.
   Subplan BuildLeft(bool uses_lookups) {
     OrderPreference preference = request_.preference;
     Ordering& order = preference.order;
+    if (uses_lookups && kind_ == JoinKind::kInner && preference.accepts_order_prefix)
+      ReplaceRightOrderColumns(order);
     const auto first_other_key = std::ranges::find_if(
         order, [&](const OrderedColumn& key) { return !left_columns_.contains(key.column); });
     const bool keeps_order =
@@ -197,8 +231,16 @@ class JoinBuilder {
     builder_.AddApply(left, GetApplyKind(kind_), nullptr, [&] {
       Request request{.preference = {.has_limit = !YieldsRightColumns()}};
       if (YieldsRightColumns()) request.columns = request_.columns;
+      const bool is_limited = kind_ == JoinKind::kInner && request_.sorted_limit &&
+                              FindScannedTable(right_node) != nullptr;
+      if (is_limited) request.preference.order = request_.preference.order;
       Subplan right =
           builder_.Build(PushDownPredicates(right_node, conjuncts_, analysis_), request);
+      // A row of the page is among the first ones of its look-up.
+      if (is_limited && !YieldsAtMostOneRow(right.node) &&
+          SatisfiesOrder(right.order, right.constant_columns, request.preference.order))
+        builder_.AddNode(right,
+                         physical::Limit{.limit = *request_.sorted_limit, .is_partial = true});
       builder_.ArrangeColumns(right, GetRightOutput(right));
       return right;
     });
@@ -304,6 +346,14 @@ class JoinBuilder {
     return left;
   }
 
+  // A right side that filters or joins can do much of its work before it yields a batch.
+  size_t EstimateScanStartCost() const {
+    if (analysis_.GetStatistics() == nullptr) return 0;
+    const Estimate right = EstimatePlan(right_node_, {}, analysis_);
+    const double batch_share = std::min(kFirstBatchRowCount / std::max(right.row_count, 1.0), 1.0);
+    return static_cast<size_t>(std::min(right.cost * batch_share, kMaxScanStartCost));
+  }
+
   Subplan BuildAdaptiveJoin(Subplan left) {
     physical::Join join = MakeJoin(left);
     Subplan lookups = MakePlaceholder(left);
@@ -331,8 +381,9 @@ class JoinBuilder {
 
     // A spilled join reads all left rows first, and reorders them.
     const bool may_spill = !is_local && lookups.order.empty() && !MayStopEarly();
-    PhysicalNode adaptive{.operation = physical::AdaptiveJoin{may_spill},
-                          .columns = lookups.node.columns};
+    PhysicalNode adaptive{
+        .operation = physical::AdaptiveJoin{may_spill, is_local ? 0 : EstimateScanStartCost()},
+        .columns = lookups.node.columns};
     for (Subplan* part : {&left, &lookups, &scanning})
       adaptive.children.push_back(std::move(part->node));
     lookups.node = std::move(adaptive);
@@ -351,6 +402,7 @@ class JoinBuilder {
   std::vector<ExpressionPtr> left_keys_;
   std::vector<ExpressionPtr> right_keys_;
   Conjuncts other_conjuncts_;
+  std::map<ColumnId, ColumnId> replaced_order_columns_;  // Right columns, by the equal left one.
 };
 
 }  // namespace

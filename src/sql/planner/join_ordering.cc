@@ -146,15 +146,18 @@ bool HasSelectiveCondition(const physical::Scan& scan) {
 }
 
 // Whether the first keys of a local index are `columns`, apart from those of the clustered index,
-// which break ties.
-bool HasOrderingIndex(const TableReference& source, const ColumnSet& columns) {
+// which break ties, and from `constant_columns`.
+bool HasOrderingIndex(const TableReference& source, const ColumnSet& columns,
+                      const ColumnSet& constant_columns = {}) {
   const IndexDefinition* clustered_index = source.table->FindClusteredIndex();
   return std::ranges::any_of(source.table->indexes, [&](const IndexDefinition& index) {
     if (index.is_global || index.state != BuildState::kValid) return false;
     ColumnSet remaining_columns = columns;
     const auto remove_leading_keys = [&](const IndexDefinition& definition) {
       return std::ranges::all_of(definition.keys, [&](const IndexKey& key) {
-        return key.GetColumn() && remaining_columns.erase(source.columns[*key.GetColumn()]) > 0;
+        if (!key.GetColumn()) return false;
+        const ColumnId column = source.columns[*key.GetColumn()];
+        return remaining_columns.erase(column) > 0 || constant_columns.contains(column);
       });
     };
     if (remove_leading_keys(index) && clustered_index != nullptr)
@@ -484,6 +487,26 @@ class JoinOrderer {
         starts, [&](size_t start) { return full_scan_row_counts[start] < max_indexed_row_count; });
   }
 
+  // Returns the columns of `relation` that are or equal `order_columns_`, or none if one is
+  // missing.
+  ColumnSet FindOrderColumns(const Relation& relation) const {
+    ColumnSet columns;
+    for (const ColumnId column : order_columns_) {
+      std::optional<ColumnId> own_column;
+      if (relation.columns.contains(column)) own_column = column;
+      for (const size_t index : relation.condition_indexes) {
+        const std::optional<EqualityKey> key =
+            analysis_.SplitEquality(conditions_[index].conjunct, relation.columns);
+        if (!own_column && key && GetColumn(key->outside) == column &&
+            key->inside->type == key->outside->type)
+          own_column = GetColumn(key->inside);
+      }
+      if (!own_column) return {};
+      columns.insert(*own_column);
+    }
+    return columns;
+  }
+
   std::vector<size_t> ChooseOrder() {
     for (Relation& relation : relations_) {
       if (const auto column = FindDistributionColumn(relation.node))
@@ -520,14 +543,20 @@ class JoinOrderer {
       if (first.has_subquery_join)
         cost -= std::max(total.row_count - first.estimate.row_count, 0.0) / 10;
       // Starting with the sorted relation, look-ups are needed only for its first rows.
-      if (!order_columns_.empty() && IsSubset(order_columns_, first.columns)) cost /= 4;
       const double read_share = kPageRowCount / std::max(total.row_count, 1.0);
-      if (read_share < 1 && HasSampledMatches(first.node, analysis_) &&
-          HasOrderingIndex(*FindScannedTable(first.node), order_columns_)) {
+      const ColumnSet order_columns = FindOrderColumns(first);
+      if (!HasSampledMatches(first.node, analysis_)) {
+        if (!order_columns_.empty() && IsSubset(order_columns_, first.columns)) cost /= 4;
+      } else if (read_share < 1 && !order_columns.empty()) {
+        const bool has_index =
+            HasOrderingIndex(*FindScannedTable(first.node), order_columns,
+                             ChooseScanPath(first.node, analysis_).constant_columns);
         std::vector<size_t> page_order = {start};
         const double page_cost =
-            CompleteOrder(page_order, {first.estimate.row_count * read_share,
-                                       first.estimate.cost * read_share * kOrderedReadCost})
+            CompleteOrder(page_order,
+                          {first.estimate.row_count * read_share,
+                           first.estimate.cost *
+                               (has_index ? std::min(read_share * kOrderedReadCost, 1.0) : 1)})
                 .cost;
         if (page_cost < cost) std::tie(cost, order) = std::tie(page_cost, page_order);
       }

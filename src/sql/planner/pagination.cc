@@ -1,5 +1,6 @@
 #include "sql/planner/pagination.h"
 
+#include "common/cluster_version.h"
 #include "sql/expression/evaluator.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/statistics.h"
@@ -37,7 +38,8 @@ std::optional<std::vector<SortKey>> GetWindowOrder(const Window& window) {
 }
 
 // Makes `node`, a Window, read only its first `count` rows, and with `needs_ties` their peers.
-void AddInputLimit(PlanNode& node, const ExpressionPtr& count, bool needs_ties) {
+void AddInputLimit(PlanNode& node, const ExpressionPtr& count, bool needs_ties,
+                   bool counts_peer_groups = false) {
   const Window& window = std::get<Window>(node.operation);
   const auto reads_earlier_rows = [&](bool includes_peers) {
     return std::ranges::all_of(window.calls, [&](const WindowCall& call) {
@@ -51,9 +53,10 @@ void AddInputLimit(PlanNode& node, const ExpressionPtr& count, bool needs_ties) 
       std::holds_alternative<Limit>(input.operation) || HasSideEffects(node))
     return;
   if (!keys->empty()) input = MakeNode(Sort{*keys}, std::move(input));
-  input = MakeNode(
-      Limit{.count = FoldConstants(count), .tie_keys = needs_ties ? *keys : std::vector<SortKey>()},
-      std::move(input));
+  input = MakeNode(Limit{.count = FoldConstants(count),
+                         .tie_keys = needs_ties ? *keys : std::vector<SortKey>(),
+                         .counts_peer_groups = counts_peer_groups},
+                   std::move(input));
 }
 
 }  // namespace
@@ -139,9 +142,10 @@ void LimitNumberedRows(PlanNode& node, const Conjuncts& conjuncts) {
           comparison == Comparison::kNotEqual)
         continue;
       const std::string& name = call->function.definition->name;
-      if (name != "row_number" && name != "rank") continue;
+      const bool is_dense = name == "dense_rank" && GetActiveClusterVersion() >= 6;
+      if (name != "row_number" && name != "rank" && !is_dense) continue;
       return AddInputLimit(node, MakeBuiltinCall("greatest", {bound, MakeBigint(0)}),
-                           /*needs_ties=*/name == "rank");
+                           /*needs_ties=*/name != "row_number", /*counts_peer_groups=*/is_dense);
     }
   }
 }

@@ -399,6 +399,8 @@ void PlanAssembler::Gather(Subplan& plan, FragmentResult result) {
     remote.partitions_key_array =
         std::ranges::count(ListParameterUses(plan.node), (*plan.route.key)->index) == 1;
   }
+  remote.divides_first_chunk =
+      plan.is_large_scan && !remote.merge_keys.empty() && !plan.acquires_locks;
   FragmentPlan fragment{
       .root = std::move(plan.node), .result = result, .is_large_scan = plan.is_large_scan};
   remote.call = EncodeFragment(fragment, std::move(plan.route), plan.acquires_locks);

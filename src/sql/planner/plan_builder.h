@@ -16,6 +16,8 @@ struct Request {
   OrderPreference preference;
   // If it is set, the parent reads no more rows than this.
   std::optional<RowLimit> limit;
+  // Set only for a join below a sort, which keeps this many rows in the order of `preference`.
+  std::optional<RowLimit> sorted_limit;
   bool discards_rows = false;  // Only the node's effects are needed.
 };
 
@@ -171,6 +173,10 @@ void AddSortedAggregate(PlanBuilder& builder, Subplan& plan, const std::vector<C
 // Sorts `plan` on each of its nodes unless it is already in `order`, and requires that order.
 void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
              const std::optional<RowLimit>& limit = std::nullopt);
+
+// Requires the longest prefix of `order` that `plan` has, and returns its length. Returns 0, and
+// has no effect, if that is constant or `plan` does not yield its columns.
+uint32_t RequirePresortedKeys(Subplan& plan, const Ordering& order);
 
 // As AddSort(), but only if `plan` is in the order of at least the first keys, so that its first
 // rows need little input. Otherwise it has no effect, and returns false.

@@ -71,6 +71,18 @@ void FlattenAppend(PhysicalNode node, std::vector<PhysicalNode>& children) {
   }
 }
 
+// A condition with a subquery can move the filter to the coordinator. A page must then receive the
+// groups' rows in their order.
+void AddPageFilter(PlanBuilder& builder, Subplan& plan, const Conjuncts& conjuncts,
+                   const OrderPreference& preference) {
+  if (preference.accepts_order_prefix && !plan.is_order_required &&
+      !std::ranges::all_of(conjuncts, [&](const ExpressionPtr& conjunct) {
+        return builder.IsSelfContained(conjunct);
+      }))
+    RequirePresortedKeys(plan, preference.order);
+  builder.AddFilter(plan, conjuncts);
+}
+
 Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath path,
                   const Request& request) {
   ColumnSet columns = request.columns;
@@ -87,7 +99,8 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
     builder.RecordEstimate(plan.node, path.range_row_count);
     plan.is_large_scan = path.estimate.cost >= kMinLargeScanCost;
     plan.row_count = path.estimate.row_count;
-    builder.AddFilter(plan, path.remaining_conjuncts);
+    plan.constant_columns = path.constant_columns;
+    AddPageFilter(builder, plan, path.remaining_conjuncts, request.preference);
   }
   plan.constant_columns = std::move(path.constant_columns);
   plan.row_count = path.estimate.row_count;
@@ -120,7 +133,7 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   for (const Conjuncts& branch : branches) {
     scans.push_back(BuildPath(builder, source,
                               ChooseAccessPath(source, branch, {}, analysis, /*is_branch=*/true),
-                              request));
+                              {.columns = request.columns}));
     builder.ArrangeColumns(scans.back(), columns);
     row_count += scans.back().row_count;
   }
@@ -272,7 +285,7 @@ Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
   }
   if (scan != nullptr) return BuildTableAccess(builder, scan->source, conjuncts, request);
   Subplan plan = builder.Build(child, child_request);
-  builder.AddFilter(plan, conjuncts);
+  AddPageFilter(builder, plan, conjuncts, request.preference);
   plan.row_count = ApplySelectivity(plan.row_count, conjuncts);
   return plan;
 }
@@ -320,7 +333,8 @@ Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
   if (operation.is_security_barrier) return builder.Build(node.children[0], request);
   const ExpressionPtr absent = MakeBigint(std::nullopt);
   physical::Limit limit{.limit = {operation.count ? operation.count : absent,
-                                  operation.offset ? operation.offset : absent}};
+                                  operation.offset ? operation.offset : absent},
+                        .counts_peer_groups = operation.counts_peer_groups};
   const bool is_repeatable =
       CanRunOnDataNode(*limit.limit.count) && CanRunOnDataNode(*limit.limit.offset);
   // Without a count, an outer LIMIT can still stop early, and the unread rows must stay unlocked.

@@ -19,6 +19,17 @@ uint32_t CountPresortedKeys(const Subplan& plan, const Ordering& order) {
   return count;
 }
 
+bool HasColumns(const Subplan& plan, std::span<const OrderedColumn> keys) {
+  return std::ranges::all_of(keys,
+                             [&](const OrderedColumn& key) { return plan.HasColumn(key.column); });
+}
+
+bool IsProjectedJoin(const PlanNode& node) {
+  return std::holds_alternative<Project>(node.operation)
+             ? IsProjectedJoin(node.children[0])
+             : std::holds_alternative<Join>(node.operation);
+}
+
 // Returns the first rows of each operand of `node`, a UNION, in the order of `sort`. Returns
 // nothing unless they include the first rows of the whole union.
 std::optional<Subplan> BuildLimitedUnion(PlanBuilder& builder, const Sort& sort,
@@ -92,16 +103,21 @@ void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
   plan.is_order_required = true;
 }
 
+uint32_t RequirePresortedKeys(Subplan& plan, const Ordering& order) {
+  const std::span prefix(order.begin(), CountPresortedKeys(plan, order));
+  if (prefix.empty() || !HasColumns(plan, prefix)) return 0;
+  plan.order.assign(prefix.begin(), prefix.end());
+  plan.is_order_required = true;
+  return prefix.size();
+}
+
 bool TryKeepOrder(PlanBuilder& builder, Subplan& plan, const Ordering& order,
                   const std::optional<RowLimit>& limit) {
   if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
-    const uint32_t presorted_key_count = CountPresortedKeys(plan, order);
-    const bool has_keys = std::ranges::all_of(
-        order, [&](const OrderedColumn& key) { return plan.HasColumn(key.column); });
-    if (presorted_key_count == 0 || !has_keys) return false;
+    if (!HasColumns(plan, order)) return false;
     // If the sort moves to the coordinator, it must get the groups' rows in their order.
-    plan.order.assign(order.begin(), order.begin() + presorted_key_count);
-    plan.is_order_required = true;
+    const uint32_t presorted_key_count = RequirePresortedKeys(plan, order);
+    if (presorted_key_count == 0) return false;
     builder.AddNode(plan, physical::Sort{MakePositions(order), limit, presorted_key_count});
     plan.order = order;
   }
@@ -131,6 +147,7 @@ Subplan BuildNode(const Sort& operation, const BuildArguments& arguments) {
     preference.limit_row_count = request.preference.limit_row_count;
     preference.accepts_order_prefix = reads_page;
   }
+  if (reads_page && IsProjectedJoin(node.children[0])) child_request.sorted_limit = request.limit;
   std::optional<Subplan> union_plan = BuildLimitedUnion(
       builder, operation, node.children[0],
       {.columns = child_request.columns, .preference = request.preference, .limit = request.limit});
