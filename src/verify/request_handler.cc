@@ -73,7 +73,7 @@ class DigestBuilder {
   Status AddDecodedRow(std::string_view key, BucketId tag) {
     const sql::TableDefinition& definition = table_.GetDefinition();
     for (const sql::IndexDefinition& index : definition.indexes) {
-      if (!index.is_clustered) RETURN_IF_ERROR(AddExpectedEntry(index, key));
+      if (!index.is_clustered) RETURN_IF_ERROR(AddExpectedEntries(index, key));
     }
     expected_key_ = key;
     table_.ComputeRowKey(row_, expected_key_);
@@ -90,16 +90,17 @@ class DigestBuilder {
     return {};
   }
 
-  Status AddExpectedEntry(const sql::IndexDefinition& index, std::string_view row_key) {
-    ASSIGN_OR_RETURN(auto entry, table_.ComputeEntry(index, row_, row_key, context_));
-    if (!entry) return {};
-    if (index.is_global) {
-      ASSIGN_OR_RETURN(const sql::Value value,
-                       Evaluate(*index.keys.front().expression, row_, context_));
-      entry->value = NormalizeGlobalEntry(entry->value, GetGroup(value));
+  Status AddExpectedEntries(const sql::IndexDefinition& index, std::string_view row_key) {
+    ASSIGN_OR_RETURN(auto entries, table_.ComputeEntries(index, row_, row_key, context_));
+    for (sql::IndexEntry& entry : entries) {
+      if (index.is_global) {
+        ASSIGN_OR_RETURN(const sql::Value value,
+                         Evaluate(*index.keys.front().expression, row_, context_));
+        entry.value = NormalizeGlobalEntry(entry.value, GetGroup(value));
+      }
+      AddRecord({RecordKind::kExpectedEntry, index.storage_id}, entry.key, entry.value,
+                [&] { return DescribeRow(); });
     }
-    AddRecord({RecordKind::kExpectedEntry, index.storage_id}, entry->key, entry->value,
-              [&] { return DescribeRow(); });
     return {};
   }
 

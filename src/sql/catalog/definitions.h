@@ -153,7 +153,7 @@ struct BuildProgress {
 //   clustered  The table's rows are the entries. `storage_id` is the table's. Only a primary key
 //              that includes the distribution column can be; its keys are ascending columns.
 //   global     On the group to which the first key hashes. Used for a unique index of a hashed
-//              table whose keys do not include the distribution column.
+//              table whose keys do not include the distribution column, and on request.
 //   local      Beside the row.
 struct IndexDefinition {
   ObjectId id = 0;
@@ -200,7 +200,7 @@ struct IndexDefinition {
   ObjectId parent_id = 0;  // In a partition: the member of the partitioned table that it copies.
   // It was created by ONLY on the partitioned table. An equal new index only gives it its name.
   bool is_unnamed = false;
-  // As declared. Every method but "gin", which has no entries, is stored as a B-tree.
+  // As declared. Every method but "gin" is stored as a B-tree.
   std::string method = "btree";
   std::vector<std::string> operator_classes;  // Of the keys of a GIN index, as SQL text or empty.
 
@@ -213,7 +213,16 @@ struct IndexDefinition {
   // that key in each other partition.
   std::vector<StorageId> peer_storage_ids;
 
-  bool HasEntries() const { return operator_classes.empty(); }
+  // The storage of a GIN index was created from cluster version 6 on. Otherwise it stays empty.
+  bool stores_terms = false;
+  bool is_declared_global = false;  // WITH (global), for an index that is not unique.
+
+  // Whether it is a GIN index, which has any number of entries for a row. See index_terms.h.
+  bool IsInverted() const { return !operator_classes.empty(); }
+  // Whether the entries for that key of a GIN index include the keys of jsonb objects.
+  bool StoresObjectKeys(size_t key_index) const {
+    return operator_classes[key_index] != "jsonb_path_ops";
+  }
 
   // A key and the predicate as a query has them: with the current constraints of each domain.
   const ExpressionPtr& GetQueryKey(size_t key_index) const {
@@ -229,7 +238,8 @@ struct IndexDefinition {
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
                          query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method,
                          operator_classes, AddedIn<6>(collations), AddedIn<6>(build_progress),
-                         AddedIn<6>(peer_storage_ids))
+                         AddedIn<6>(peer_storage_ids), AddedIn<6>(stores_terms),
+                         AddedIn<6>(is_declared_global))
 };
 
 struct CheckDefinition {

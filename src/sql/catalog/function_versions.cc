@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/functions/pattern_translator.h"
 
 namespace snapshard::sql {
@@ -90,6 +91,10 @@ bool UsesChangedFunction(const IndexDefinition& index) {
   for (const IndexKey& key : index.keys) VisitExpression(*key.expression, visit_node);
   if (index.predicate != nullptr) VisitExpression(*index.predicate, visit_node);
   return is_found;
+}
+
+bool CanStoreTerms(const IndexDefinition& index) {
+  return index.IsInverted() && GetActiveClusterVersion() >= 6;
 }
 
 }  // namespace snapshard::sql

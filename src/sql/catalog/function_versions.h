@@ -12,4 +12,7 @@ inline constexpr uint32_t kFunctionVersion = 3;
 // Whether a key or the predicate may have had another value in `index.function_version`.
 bool UsesChangedFunction(const IndexDefinition& index);
 
+// The `stores_terms` of new storage for `index`.
+bool CanStoreTerms(const IndexDefinition& index);
+
 }  // namespace snapshard::sql

@@ -23,6 +23,7 @@
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/types/index_terms.h"
 
 namespace snapshard::sql {
 namespace {
@@ -279,7 +280,7 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
     index.operator_classes.push_back(
         (schema == nullptr ? "" : QuoteIdentifier(schema->name) + ".") + name.name);
   }
-  if (index.HasEntries()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+  if (!index.IsInverted()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
   ASSIGN_OR_RETURN(index.included_columns, ResolveColumns(table, statement.included_columns, ""));
 
   if (statement.predicate != nullptr) {
@@ -296,7 +297,8 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   if (const Status status = CheckRelationNameIsFree(table.schema_id, index.name); !status.IsOk()) {
     return SkipOrFail(statement.has_if_not_exists, status.GetError());
   }
-  if (!index.HasEntries())
+  const auto has_terms = [](const IndexKey& key) { return HasTerms(key.expression->type); };
+  if (index.IsInverted() && (!CanStoreTerms(index) || std::ranges::none_of(index.keys, has_terms)))
     AddNotice(
         sql_state::kSuccessfulCompletion,
         fmt::format(R"(GIN index "{}" is only recorded: it has no entries, and no query uses it)",
@@ -317,6 +319,7 @@ Status DdlEditor::Apply(const ast::Reindex& statement) {
           (relation.index != nullptr && table.FindIndex(relation.GetId()) != &index))
         continue;
       ApplyChange({.dropped_storage_ids = {std::exchange(index.storage_id, AllocateId())}});
+      index.stores_terms = CanStoreTerms(index);
       rebuilt_ids.emplace_back(table.id, index.id);
     }
     if (rebuilt_ids.size() > previous_count) StoreTable(table);
@@ -344,6 +347,7 @@ void DdlEditor::AddIndex(TableDefinition& table, IndexDefinition index) {
   const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
   index.is_global = IsGlobal(table, index);
   index.function_version = kFunctionVersion;
+  index.stores_terms = CanStoreTerms(index);
   InitializeState(index);
   table.indexes.push_back(std::move(index));
   // The primary key decides where and in which order the rows are stored.

@@ -2,6 +2,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/function_versions.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl_editor.h"
@@ -300,6 +301,7 @@ void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDef
       copy.storage_id = copy.is_clustered ? partition.storage_id : copy.id;
       if (copy.constraint_id != 0) copy.constraint_id = AllocateId();
       copy.is_unnamed = has_only_;
+      copy.stores_terms = CanStoreTerms(copy);
       // The catalog does not have the parent's new indexes yet.
       TableDefinition name_scope = partition;
       if (partition.schema_id == parent.schema_id)

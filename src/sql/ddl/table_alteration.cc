@@ -553,7 +553,7 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
       std::erase_if(index.collations, [&](const auto& entry) {
         return !IsCollatable(index.keys[entry.first].expression->type);
       });
-      if (index.HasEntries()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+      if (!index.IsInverted()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
     }
     return {};
   };

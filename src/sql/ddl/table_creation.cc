@@ -170,6 +170,7 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
   table.erased_column_count = table.CountDroppedColumns();
   for (IndexDefinition& index : table.indexes) {
     index.function_version = kFunctionVersion;
+    index.stores_terms = CanStoreTerms(index);
     if (index.NeedsRebuild()) index.state = BuildState::kValid;
     if (index.is_clustered) {
       index.storage_id = table.storage_id;

@@ -101,12 +101,13 @@ class BackfillOperator final : public NodeOperator<physical::WriteEntry> {
       AssignColumns(input);
       ASSIGN_OR_RETURN(const StoredTable* table,
                        operation_.table.GetPartitionOfRow(row_, state_.context));
-      ASSIGN_OR_RETURN(std::optional<IndexEntry> entry,
-                       table->ComputeEntry(GetIndex(*table), row_, input[operation_.key].AsString(),
-                                           state_.context));
-      if (!entry) continue;
-      size += entry->key.size() + entry->value.size();
-      entries_.push_back({*std::move(entry), table, input});
+      ASSIGN_OR_RETURN(IndexEntries entries,
+                       table->ComputeEntries(GetIndex(*table), row_,
+                                             input[operation_.key].AsString(), state_.context));
+      for (IndexEntry& entry : entries) {
+        size += entry.key.size() + entry.value.size();
+        entries_.push_back({std::move(entry), table, input});
+      }
     }
     // The input is ordered only by the index's own keys, without the partition and the row key.
     const auto get_key = [](const PendingEntry& pending) -> auto& { return pending.entry.key; };

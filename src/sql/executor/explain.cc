@@ -131,6 +131,11 @@ class NodeDescriber : NodeFormatter {
                       bound == &scan.lower ? '>' : '<', bound->is_inclusive ? "=" : "",
                       bound->values.size() > 1 ? "(" + values + ")" : values));
     }
+    if (const auto& search = scan.term_search) {
+      conditions.push_back(fmt::format(
+          "{} {} {}", FormatKey(scan, search->key_index, 1),
+          kTermOperatorNames[static_cast<size_t>(search->term_operator)], Format(search->operand)));
+    }
     if (scan.excludes_null)
       conditions.push_back(FormatKey(scan, scan.prefix.size(), 1) + " IS NOT NULL");
     const std::string_view direction = scan.is_reverse ? " Backward" : "";

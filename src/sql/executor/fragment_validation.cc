@@ -27,6 +27,9 @@ class NodeValidator {
         std::max({scan.lower.values.size(), scan.upper.values.size(), scan.further_arrays.size()});
     return node_.children.empty() && scan.prefix.size() + bound_size <= scan.key_orders.size() &&
            (!scan.array_index || *scan.array_index < scan.prefix.size()) &&
+           (!scan.term_search ||
+            (scan.fetches_rows && !scan.is_point && !scan.row_key && !scan.array_index &&
+             !scan.term_search->row_storage_ids.empty())) &&
            (scan.task_range.empty() || scan.task_range.size() == 2) &&
            column_count_ == scan.columns.GetColumnCount() + scan.yields_key;
   }

@@ -20,6 +20,7 @@
 #include "sql/executor/stored_table.h"
 #include "sql/plan/plan.h"
 #include "sql/plan/visit_fields.h"
+#include "sql/types/index_terms.h"
 #include "txn/transaction.h"
 
 namespace snapshard::sql {
@@ -98,6 +99,17 @@ struct Scan {
     SNAPSHARD_FIELDS(values, is_inclusive)
   };
 
+  // A condition on a key of a GIN index, in place of `prefix` and the bounds. The scan yields a
+  // superset of its rows, in the order of their keys within a partition.
+  struct TermSearch {
+    uint32_t key_index = 0;
+    TermOperator term_operator = TermOperator::kContains;
+    ExpressionPtr operand;
+    // Of the table or its partitions. They are scanned if no term restricts the rows.
+    std::vector<StorageId> row_storage_ids;
+    SNAPSHARD_FIELDS(key_index, term_operator, operand, row_storage_ids)
+  };
+
   std::optional<PartitionScan> partitions;  // They replace `storage_id`.
   StorageId storage_id = 0;
   std::vector<SortOrder> key_orders;
@@ -123,6 +135,7 @@ struct Scan {
   // Bit i: further_arrays[i] has one element for each of that array, and combines only with it.
   uint32_t parallel_array_mask = 0;
   bool excludes_null = false;  // From the key column that follows the prefix, as any bound does.
+  std::optional<TermSearch> term_search;
 
   // For EXPLAIN, and not encoded.
   std::shared_ptr<const TableDefinition> table;
@@ -135,15 +148,17 @@ struct Scan {
     return further_index < 32 && (parallel_array_mask >> further_index & 1) != 0;
   }
   // Whether it looks up a value. A NULL does not count, because most rows can have it.
-  bool HasLookupKey() const { return std::ssize(prefix) > std::popcount(null_mask); }
+  bool HasLookupKey() const { return std::ssize(prefix) > std::popcount(null_mask) || term_search; }
   bool HasKeyCondition() const {
-    return !prefix.empty() || !lower.values.empty() || !upper.values.empty() || excludes_null;
+    return !prefix.empty() || !lower.values.empty() || !upper.values.empty() || excludes_null ||
+           term_search;
   }
 
   SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key,
                    is_point, is_reverse, fetches_rows, is_repeated, columns, yields_key, task_range)
   SNAPSHARD_ADDED_FIELDS(AddedIn<6>(null_mask), AddedIn<6>(further_arrays),
-                         AddedIn<6>(parallel_array_mask), AddedIn<6>(excludes_null))
+                         AddedIn<6>(parallel_array_mask), AddedIn<6>(excludes_null),
+                         AddedIn<6>(term_search))
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.

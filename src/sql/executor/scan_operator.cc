@@ -4,6 +4,7 @@
 
 #include "sql/executor/key_alternatives.h"
 #include "sql/executor/operator_factories.h"
+#include "sql/executor/term_cursor.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
 
@@ -75,6 +76,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       storage_ids_ = operation_.partitions->SelectStorage(state_.context);
       if (storage_ids_.empty()) return {};
     }
+    if (operation_.term_search) return EvaluateTerms(*operation_.term_search);
     StartKey(storage_ids_.empty() ? operation_.storage_id : storage_ids_[0], head_);
     Value value;
     Value array;
@@ -95,6 +97,27 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       if (!has_range) return {};
     }
     prefix_count_ = operation_.array_index ? alternatives_.size() : 1;
+    return {};
+  }
+
+  Status EvaluateTerms(const physical::Scan::TermSearch& search) {
+    ASSIGN_OR_RETURN(const Value operand, Evaluate(*search.operand, {}, state_.context));
+    TermQuery query = MakeTermQuery(search.term_operator, operand);
+    if (query.MatchesEveryValue()) {
+      fetches_rows_ = false;
+      StartKey(search.row_storage_ids[0], head_);
+      GetReader().StartCursor(
+          OpenPartitionCursor(*state_.shard, {head_, head_ + kKeyUpperBound, operation_.is_reverse},
+                              search.row_storage_ids, /*is_ordered=*/false));
+    } else if (!query.terms.empty()) {
+      if (storage_ids_.empty()) storage_ids_ = {operation_.storage_id};
+      GetReader().StartCursor(OpenTermCursor(*state_.shard, storage_ids_, search.key_index,
+                                             std::move(query), operation_.is_reverse));
+    } else {
+      return {};
+    }
+    is_range_started_ = true;
+    prefix_count_ = 1;
     return {};
   }
 
@@ -189,7 +212,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       is_range_started_ = false;
       ++next_prefix_;
     }
-    if (operation_.fetches_rows) co_return co_await FetchRows(entries, batch);
+    if (fetches_rows_) co_return co_await FetchRows(entries, batch);
     co_return AddRows(entries, batch);
   }
 
@@ -244,6 +267,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   absl::InlinedVector<Value, 1> row_keys_;  // Of the index entries that are being fetched.
   std::optional<RangeReader> own_reader_;
   bool is_range_started_ = false;
+  bool fetches_rows_ = operation_.fetches_rows;
 };
 
 }  // namespace

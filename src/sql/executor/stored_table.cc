@@ -11,6 +11,7 @@
 #include "sql/executor/shared_tables.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/comparison.h"
+#include "sql/types/index_terms.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -271,10 +272,57 @@ BucketId StoredTable::ComputeBucket(RowView row) const {
   return table.IsReplicated() ? kReplicatedBucket : GetBucket(row[*table.distribution_column]);
 }
 
+std::string MakeTermPrefix(StorageId storage_id, uint32_t key_index, int64_t term) {
+  std::string prefix;
+  StartKey(storage_id, prefix);
+  AppendKey(Value::FromInteger(key_index), prefix);
+  AppendKey(Value::FromInteger(term), prefix);
+  return prefix;
+}
+
+Result<IndexEntries> StoredTable::ComputeEntries(const IndexDefinition& index, RowView row,
+                                                 std::string_view row_key,
+                                                 const EvaluationContext& context) const {
+  // Each entry repeats the row key twice.
+  constexpr size_t kMaxTermCount = 100000;
+  constexpr size_t kMaxRowKeysSizeBytes = 16 << 20;
+  IndexEntries entries;
+  if (!index.IsInverted()) {
+    ASSIGN_OR_RETURN(std::optional<IndexEntry> entry, ComputeEntry(index, row, row_key, context));
+    if (entry) entries.push_back(*std::move(entry));
+    return entries;
+  }
+  if (!index.stores_terms) return entries;
+  if (index.predicate) {
+    ASSIGN_OR_RETURN(const bool is_included, EvaluatePredicate(*index.predicate, row, context));
+    if (!is_included) return entries;
+  }
+  const IndexEntry row_entry{.value = Encode(Value::FromString(row_key)),
+                             .bucket = ComputeBucket(row)};
+  const size_t max_term_count =
+      std::min(kMaxTermCount, kMaxRowKeysSizeBytes / row_entry.value.size());
+  for (uint32_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+    const Expression& key = *index.keys[key_index].expression;
+    if (!HasTerms(key.type)) continue;
+    ASSIGN_OR_RETURN(const Value value, Evaluate(key, row, context));
+    const std::vector<int64_t> terms = ListTerms(value, index.StoresObjectKeys(key_index));
+    if (entries.size() + terms.size() > max_term_count) {
+      return MakeError(sql_state::kProgramLimitExceeded,
+                       R"(a row has over {} distinct elements in GIN index "{}")", max_term_count,
+                       index.name);
+    }
+    for (const int64_t term : terms) {
+      entries.emplace_back(row_entry).key =
+          MakeTermPrefix(index.storage_id, key_index, term)
+              .append(row_key.substr(std::min(sizeof(StorageId), row_key.size())));
+    }
+  }
+  return entries;
+}
+
 Result<std::optional<IndexEntry>> StoredTable::ComputeEntry(
     const IndexDefinition& index, RowView row, std::string_view row_key,
     const EvaluationContext& context) const {
-  if (!index.HasEntries()) return std::optional<IndexEntry>();
   if (index.predicate) {
     ASSIGN_OR_RETURN(const bool is_included, EvaluatePredicate(*index.predicate, row, context));
     if (!is_included) return std::optional<IndexEntry>();

@@ -6,8 +6,11 @@
 //   row                  the clustered key, or a row ID       all columns
 //   local index entry    the index key [, the row key]        the row key
 //   global index entry   the index key [, the row key]        the row key, the distribution value
+//   GIN index entry      the key's index, a term, the row key the row key
 //
 // An entry's key ends with the row key unless the index key is unique by itself.
+
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <optional>
@@ -25,6 +28,8 @@ namespace snapshard::sql {
 // Replaces `key` with the prefix of all keys of `storage_id`.
 void StartKey(StorageId storage_id, std::string& key);
 void ReplaceStorageId(StorageId storage_id, std::string& key);
+// The prefix of the entries for `term` in the key `key_index` of a GIN index.
+std::string MakeTermPrefix(StorageId storage_id, uint32_t key_index, int64_t term);
 
 // An encodable RowDecoder.
 class ColumnReader {
@@ -60,6 +65,8 @@ struct IndexEntry {
 
   bool operator==(const IndexEntry&) const = default;
 };
+
+using IndexEntries = absl::InlinedVector<IndexEntry, 1>;
 
 enum class EntryAction : uint8_t {
   kInsert,
@@ -99,7 +106,11 @@ class StoredTable {
   // Leaves `key` unchanged if the table has no clustered index.
   void ComputeRowKey(RowView row, std::string& key) const;
   BucketId ComputeBucket(RowView row) const;
-  // Returns nothing if a partial index excludes the row.
+  // In order of key. Returns 54000 if a value of a GIN index has too many terms.
+  Result<IndexEntries> ComputeEntries(const IndexDefinition& index, RowView row,
+                                      std::string_view row_key,
+                                      const EvaluationContext& context) const;
+  // Returns nothing if a partial index excludes the row. Requires: it is no GIN index.
   Result<std::optional<IndexEntry>> ComputeEntry(const IndexDefinition& index, RowView row,
                                                  std::string_view row_key,
                                                  const EvaluationContext& context) const;

@@ -25,13 +25,20 @@ void AssignColumns(std::span<const ColumnSource> values, RowView input, Row& row
 
 // After an upgrade, the key of a stored row can raise an error. Such a row has no entry in the new
 // storage, and the rebuild succeeds only once the row is deleted or updated.
-Result<std::optional<IndexEntry>> IgnoreStaleKeyError(const IndexDefinition& index,
-                                                      Result<std::optional<IndexEntry>> old_entry) {
-  if (old_entry.IsOk() || !index.NeedsRebuild()) return old_entry;
-  const SqlState code = old_entry.GetStatus().GetError().code;
-  if (!code.GetText().starts_with("22") && code != sql_state::kFeatureNotSupported)
-    return old_entry;
-  return std::optional<IndexEntry>();
+Result<IndexEntries> IgnoreStaleKeyError(const IndexDefinition& index,
+                                         Result<IndexEntries> old_entries) {
+  if (old_entries.IsOk()) return old_entries;
+  const SqlState code = old_entries.GetStatus().GetError().code;
+  if (index.NeedsRebuild() &&
+      (code.GetText().starts_with("22") || code == sql_state::kFeatureNotSupported))
+    return IndexEntries();
+  return old_entries;
+}
+
+// `entries` are in order of key.
+bool ContainsEntry(const IndexEntries& entries, const IndexEntry& entry) {
+  const auto match = std::ranges::lower_bound(entries, entry.key, {}, &IndexEntry::key);
+  return match != entries.end() && *match == entry;
 }
 
 // The base of the operators that handle one input row at a time, and may drop it.
@@ -443,20 +450,24 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                                  ? index.id
                                  : index.parent_id) > 0)
         continue;
-      std::optional<IndexEntry> old_entry;
-      std::optional<IndexEntry> new_entry;
+      IndexEntries old_entries;
+      IndexEntries new_entries;
       if (has_old_row) {
         CO_ASSIGN_OR_RETURN(
-            old_entry, IgnoreStaleKeyError(
-                           index, table.ComputeEntry(index, old_row_, old_key, state_.context)));
+            old_entries, IgnoreStaleKeyError(index, table.ComputeEntries(index, old_row_, old_key,
+                                                                         state_.context)));
       }
       if (has_new_row) {
-        CO_ASSIGN_OR_RETURN(new_entry, table.ComputeEntry(index, row_, key_, state_.context));
+        CO_ASSIGN_OR_RETURN(new_entries, table.ComputeEntries(index, row_, key_, state_.context));
       }
-      if (old_entry == new_entry) continue;
       const EntryWriter writer(table, index, state_);
-      if (old_entry) CO_RETURN_IF_ERROR(co_await writer.Delete(*old_entry));
-      if (new_entry) CO_RETURN_IF_ERROR(co_await writer.Insert(*new_entry, row_));
+      for (const IndexEntry& entry : old_entries) {
+        if (!ContainsEntry(new_entries, entry)) CO_RETURN_IF_ERROR(co_await writer.Delete(entry));
+      }
+      for (const IndexEntry& entry : new_entries) {
+        if (!ContainsEntry(old_entries, entry))
+          CO_RETURN_IF_ERROR(co_await writer.Insert(entry, row_));
+      }
     }
     co_return {};
   }
@@ -484,23 +495,24 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
     row_key_ = row[operation_.key].AsString();
     if (partition != &operation_.table)
       ReplaceStorageId(table.GetDefinition().storage_id, row_key_);
-    auto result = table.ComputeEntry(index, row_, row_key_, state_.context);
+    auto result = table.ComputeEntries(index, row_, row_key_, state_.context);
     if (operation_.action == EntryAction::kDelete)
       result = IgnoreStaleKeyError(index, std::move(result));
-    CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry, std::move(result));
-    if (!entry) co_return true;
+    CO_ASSIGN_OR_RETURN(const IndexEntries entries, std::move(result));
     const EntryWriter writer(table, index, state_);
-    switch (operation_.action) {
-      case EntryAction::kInsert:
-        CO_RETURN_IF_ERROR(co_await writer.Insert(*entry, row_));
-        break;
-      case EntryAction::kDelete:
-        CO_RETURN_IF_ERROR(co_await writer.Delete(*entry));
-        break;
-      case EntryAction::kBackfill:
-        CO_RETURN_IF_ERROR(
-            co_await writer.Backfill(*entry, row_, IsOnline(), operation_.waits_for_writers));
-        break;
+    for (const IndexEntry& entry : entries) {
+      switch (operation_.action) {
+        case EntryAction::kInsert:
+          CO_RETURN_IF_ERROR(co_await writer.Insert(entry, row_));
+          break;
+        case EntryAction::kDelete:
+          CO_RETURN_IF_ERROR(co_await writer.Delete(entry));
+          break;
+        case EntryAction::kBackfill:
+          CO_RETURN_IF_ERROR(
+              co_await writer.Backfill(entry, row_, IsOnline(), operation_.waits_for_writers));
+          break;
+      }
     }
     co_return true;
   }

@@ -142,6 +142,7 @@ struct CreateIndex {
   bool is_unique = false;
   bool is_nulls_not_distinct = false;
   bool is_concurrent = false;
+  bool is_global = false;
   std::string method;
   std::vector<IndexElement> elements;
   NameList included_columns;

@@ -24,6 +24,7 @@ constexpr double kNullSelectivity = 0.2;
 constexpr double kOrderPrefixFraction =
     0.02;  // Read for a LIMIT, if only the first keys are ordered.
 constexpr double kPartialIndexSelectivity = 0.01;
+constexpr double kTermSelectivity = 0.001;
 constexpr double kLimitFraction = 0.001;
 // Only a unique key proves that there are fewer rows.
 constexpr double kMinGuessedRowCount = 10;
@@ -76,6 +77,7 @@ class PathBuilder {
     used_conditions_.clear();
     is_consumed_.assign(conjuncts_.size(), false);
     keys_.clear();
+    term_selectivity_ = {};
     if (index != nullptr) {
       if (index->predicate) {
         const ExpressionPtr predicate = BindIndexExpression(index->GetQueryPredicate(), source_);
@@ -84,7 +86,13 @@ class PathBuilder {
           return std::nullopt;
         row_count *= kPartialIndexSelectivity;
       }
-      row_count = ApplyIndex(*index, row_count, path);
+      if (!index->IsInverted()) {
+        row_count = ApplyIndex(*index, row_count, path);
+      } else if (ApplyInvertedIndex(*index, sample != nullptr, path.scan)) {
+        row_count = std::max(row_count * kTermSelectivity, kMinGuessedRowCount);
+      } else {
+        return std::nullopt;
+      }
     }
     for (size_t position = 0; position < conjuncts_.size(); ++position) {
       if (!is_consumed_[position]) path.remaining_conjuncts.push_back(conjuncts_[position]);
@@ -96,11 +104,12 @@ class PathBuilder {
     }
     const bool is_global = index != nullptr && index->is_global;
     path.route = ChooseRoute(is_global ? keys_[0] : GetDistributionKey());
-    const bool can_order = index != nullptr && !is_global;
-    const bool is_ordered = can_order && ChooseDirection(*index, preference_.order, path);
+    const IndexDefinition* order_index = FindOrderIndex(path);
+    const bool can_order = order_index != nullptr;
+    const bool is_ordered = can_order && ChooseDirection(*order_index, preference_.order, path);
     const bool has_order_prefix =
         can_order && !is_ordered && preference_.accepts_order_prefix &&
-        ChooseDirection(*index, GetOrderPrefix(path.constant_columns), path);
+        ChooseDirection(*order_index, GetOrderPrefix(path.constant_columns), path);
     if (table_.IsPartitioned()) AddPartitions(is_ordered || has_order_prefix, path);
 
     // A unique key keeps its fetch, by which a statement that locks the row reads it.
@@ -124,6 +133,42 @@ class PathBuilder {
   }
 
  private:
+  // Returns the index whose order the rows of `path` have, or null.
+  const IndexDefinition* FindOrderIndex(const AccessPath& path) const {
+    if (path.scan.term_search)
+      return table_.IsPartitioned() ? nullptr : table_.FindClusteredIndex();
+    const IndexDefinition* index = path.scan.index;
+    return index != nullptr && index->is_global ? nullptr : index;
+  }
+
+  // Searches for the most selective condition, or without statistics for the first one. Returns
+  // false if there is none.
+  bool ApplyInvertedIndex(const IndexDefinition& index, bool is_sampled, physical::Scan& scan) {
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<TermCondition> condition =
+          FindTermCondition(*conjunct, {source_.columns.begin(), source_.columns.end()}, analysis_);
+      for (uint32_t key_index = 0; condition && key_index < index.keys.size(); ++key_index) {
+        if (!HasTerms(index.keys[key_index].expression->type) ||
+            !IsSameKey(condition->key,
+                       BindIndexExpression(index.GetQueryKey(key_index), source_)) ||
+            (TestsKeys(condition->term_operator) && !index.StoresObjectKeys(key_index)))
+          continue;
+        const Selectivity selectivity =
+            is_sampled ? statistics_->EstimateTermCondition(*condition) : Selectivity();
+        if (scan.term_search && selectivity.fraction >= term_selectivity_.fraction) continue;
+        term_selectivity_ = selectivity;
+        scan.term_search = {key_index, condition->term_operator, condition->operand};
+      }
+    }
+    if (!scan.term_search) return false;
+    scan.storage_id = index.storage_id;
+    scan.fetches_rows = true;
+    for (const TableDefinition& table :
+         table_.partitions.empty() ? std::span(&table_, 1) : std::span(table_.partitions))
+      scan.term_search->row_storage_ids.push_back(table.storage_id);
+    return true;
+  }
+
   void EstimateFromSample(const TableSample& sample, bool is_ordered, bool has_order_prefix,
                           AccessPath& path) {
     const physical::Scan& scan = path.scan;
@@ -134,7 +179,8 @@ class PathBuilder {
               ->EstimateConjuncts(conjuncts_, {source_.columns.begin(), source_.columns.end()})
               .fraction;
     }
-    Selectivity range = statistics_->EstimateConditions(used_conditions_);
+    Selectivity range =
+        scan.term_search ? term_selectivity_ : statistics_->EstimateConditions(used_conditions_);
     if (scan.index != nullptr && scan.index->predicate)
       range.fraction *= statistics_->EstimatePredicate(source_, *scan.index);
     path.estimate.row_count = row_count * *result_fraction_;
@@ -397,6 +443,7 @@ class PathBuilder {
   std::vector<bool> is_consumed_;
   std::vector<const KeyCondition*> used_conditions_;
   const KeyCondition* array_condition_ = nullptr;  // That of Scan::array_index.
+  Selectivity term_selectivity_;                   // Of Scan::term_search.
 };
 
 // Whether `path` looks up every key that `other` does, and more. Its range is then a part of the
@@ -410,8 +457,15 @@ bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
          });
 }
 
-bool IsUsableSecondaryIndex(const IndexDefinition& index) {
-  return !index.is_clustered && index.state == BuildState::kValid && index.HasEntries();
+bool IsUsableSecondaryIndex(const TableDefinition& table, const IndexDefinition& index) {
+  if (index.is_clustered || index.state != BuildState::kValid) return false;
+  if (!index.IsInverted()) return true;
+  // REINDEX and ATTACH PARTITION can leave only some partitions with entries.
+  const auto stores_terms = [&](const TableDefinition& partition) {
+    return partition.FindIndex(index.id)->stores_terms;
+  };
+  return table.IsPartitioned() ? std::ranges::all_of(table.partitions, stores_terms)
+                               : index.stores_terms;
 }
 
 const TableSample* FindSample(const TableReference& source, const StatementAnalysis& analysis) {
@@ -463,7 +517,7 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
   const auto choose_path = [&](const TableSample* sample) {
     AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex(), guessed_count, sample);
     for (const IndexDefinition& index : source.table->indexes) {
-      if (!IsUsableSecondaryIndex(index)) continue;
+      if (!IsUsableSecondaryIndex(*source.table, index)) continue;
       std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count, sample);
       if (!path || (is_branch && !path->scan.HasKeyCondition())) continue;
       const bool loses_early_stop =
@@ -531,8 +585,11 @@ bool HasAlternativePath(const TableReference& source, const Conjuncts& conjuncts
         return analysis.GetReferences(conjunct).contains(column);
       });
     }
-    return IsUsableSecondaryIndex(index) &&
-           (is_referenced(index.keys[0].expression) || is_referenced(index.predicate));
+    return IsUsableSecondaryIndex(*source.table, index) &&
+           (std::ranges::any_of(
+                std::span(index.keys).first(index.IsInverted() ? index.keys.size() : 1),
+                is_referenced, &IndexKey::expression) ||
+            is_referenced(index.predicate));
   });
 }
 

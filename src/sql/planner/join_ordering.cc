@@ -151,7 +151,7 @@ bool HasOrderingIndex(const TableReference& source, const ColumnSet& columns,
                       const ColumnSet& constant_columns = {}) {
   const IndexDefinition* clustered_index = source.table->FindClusteredIndex();
   return std::ranges::any_of(source.table->indexes, [&](const IndexDefinition& index) {
-    if (index.is_global || index.state != BuildState::kValid) return false;
+    if (index.is_global || index.IsInverted() || index.state != BuildState::kValid) return false;
     ColumnSet remaining_columns = columns;
     const auto remove_leading_keys = [&](const IndexDefinition& definition) {
       return std::ranges::all_of(definition.keys, [&](const IndexKey& key) {

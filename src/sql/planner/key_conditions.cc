@@ -119,6 +119,29 @@ class ConditionFinder {
     }
   }
 
+  std::optional<TermCondition> FindTermCondition(const Expression& conjunct) {
+    using enum TermOperator;
+    if (conjunct.kind != kCall || conjunct.arguments.size() != 2) return std::nullopt;
+    const size_t index = std::ranges::find(kTermOperatorNames, conjunct.function.definition->name) -
+                         kTermOperatorNames.begin();
+    if (index == kTermOperatorNames.size()) return std::nullopt;
+    TermCondition condition{SkipRelabeling(conjunct.arguments[0]), static_cast<TermOperator>(index),
+                            conjunct.arguments[1]};
+    if (!UsesTable(condition.key) && !TestsKeys(condition.term_operator)) {
+      condition = {SkipRelabeling(condition.operand),
+                   condition.term_operator == kContains      ? kIsContained
+                   : condition.term_operator == kIsContained ? kContains
+                                                             : kOverlaps,
+                   condition.key};
+    }
+    // A jsonb value without any term, such as {"a": {}}, can be contained in the operand.
+    const Type type = condition.key->type;
+    if (!HasTerms(type) || (!type.is_array && condition.term_operator == kIsContained) ||
+        !UsesTable(condition.key) || !IsKnownValue(condition.operand))
+      return std::nullopt;
+    return condition;
+  }
+
  private:
   bool UsesTable(const ExpressionPtr& expression) {
     return Intersects(analysis_.GetReferences(expression), table_columns_);
@@ -298,6 +321,12 @@ std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
       added.conjunct_index = index;
   }
   return conditions;
+}
+
+std::optional<TermCondition> FindTermCondition(const Expression& conjunct,
+                                               const ColumnSet& table_columns,
+                                               StatementAnalysis& analysis) {
+  return ConditionFinder(table_columns, analysis).FindTermCondition(conjunct);
 }
 
 }  // namespace snapshard::sql

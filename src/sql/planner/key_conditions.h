@@ -4,6 +4,7 @@
 
 #include "sql/expression/implication.h"
 #include "sql/planner/analysis.h"
+#include "sql/types/index_terms.h"
 
 namespace snapshard::sql {
 
@@ -20,6 +21,13 @@ struct KeyCondition {
   bool is_exact = true;  // Otherwise the conjunct implies it, and must still be evaluated.
 };
 
+// The same for an operator that a GIN index supports.
+struct TermCondition {
+  ExpressionPtr key;
+  TermOperator term_operator = TermOperator::kContains;
+  ExpressionPtr operand;
+};
+
 // Returns a key or the predicate of an index of `source` in the form that a query has.
 ExpressionPtr BindIndexExpression(const ExpressionPtr& expression, const TableReference& source);
 
@@ -29,5 +37,9 @@ ExpressionPtr MakeKeyArray(std::vector<ExpressionPtr> elements);
 std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
                                             const ColumnSet& table_columns,
                                             StatementAnalysis& analysis);
+
+std::optional<TermCondition> FindTermCondition(const Expression& conjunct,
+                                               const ColumnSet& table_columns,
+                                               StatementAnalysis& analysis);
 
 }  // namespace snapshard::sql

@@ -646,7 +646,7 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
   keys.reserve(index.keys.size());
   for (const IndexKey& key : index.keys)
     keys.push_back({BindToColumns(key.expression, row.columns), key.order});
-  AddSort(builder, plan, ComputeOrdering(builder, plan, keys));
+  if (!index.IsInverted()) AddSort(builder, plan, ComputeOrdering(builder, plan, keys));
   RunOnGroups(builder, plan, GetRowRoute(builder, table, row, &index), nullptr, ApplyKind::kEffect,
               [&](Subplan& rows) {
                 builder.AddNode(

@@ -56,7 +56,8 @@ const TableSample* Statistics::FindSample(const TableReference& source) const {
   return entry == column_sources_.end() ? nullptr : entry->second.first->table->sample.get();
 }
 
-std::optional<Statistics::Key> Statistics::FindKey(const ExpressionPtr& expression) const {
+std::optional<Statistics::Key> Statistics::FindKey(const ExpressionPtr& expression,
+                                                   bool counts_terms) const {
   auto entry = column_sources_.end();
   VisitExpression(*expression, [&](const Expression& part) {
     if (part.kind == kColumn) entry = column_sources_.find(part.index);
@@ -65,7 +66,7 @@ std::optional<Statistics::Key> Statistics::FindKey(const ExpressionPtr& expressi
   const auto [source, position] = entry->second;
   const TableDefinition& table = *source->reference.table;
   const auto make_key = [&](const ExpressionPtr& key) {
-    return Key{source->table->sample->GetDistribution(table, key), source->table};
+    return Key{source->table->sample->GetDistribution(table, key, counts_terms), source->table};
   };
   if (GetColumn(expression)) return make_key(MakeColumn(position, table.columns[position].type));
   // Only the owner's expressions are evaluated: those of a query can be costly, or reveal a row.
@@ -194,6 +195,15 @@ Selectivity Statistics::EstimateConditions(std::span<const KeyCondition* const> 
   return known;
 }
 
+Selectivity Statistics::EstimateTermCondition(const TermCondition& condition) {
+  const std::optional<Key> key = FindKey(condition.key, /*counts_terms=*/true);
+  const std::optional<double> fraction =
+      key ? RunSelectivityTest(
+                *key, {.value = condition.operand, .term_operator = condition.term_operator})
+          : std::nullopt;
+  return {fraction.value_or(kEqualitySelectivity), !fraction};
+}
+
 Selectivity Statistics::EstimateConjuncts(const Conjuncts& conjuncts, const ColumnSet& columns) {
   const std::vector<KeyCondition> conditions = FindKeyConditions(conjuncts, columns, analysis_);
   std::vector<bool> is_estimated(conjuncts.size());
@@ -216,6 +226,8 @@ Selectivity Statistics::EstimateConjuncts(const Conjuncts& conjuncts, const Colu
 Selectivity Statistics::EstimateOtherConjunct(const ExpressionPtr& conjunct,
                                               const ColumnSet& columns) {
   if (!Intersects(analysis_.GetReferences(conjunct), columns)) return {};
+  if (const auto condition = FindTermCondition(*conjunct, columns, analysis_))
+    return EstimateTermCondition(*condition);
   const auto estimate = [&](const ExpressionPtr& part) {
     return EstimateConjuncts(SplitConjuncts(part), columns);
   };

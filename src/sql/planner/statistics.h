@@ -41,6 +41,7 @@ class Statistics {
   // The share of the rows with `columns` that satisfy `conjuncts`.
   Selectivity EstimateConjuncts(const Conjuncts& conjuncts, const ColumnSet& columns);
   Selectivity EstimateConditions(std::span<const KeyCondition* const> conditions);
+  Selectivity EstimateTermCondition(const TermCondition& condition);
   // The share of the rows that a partial index has.
   double EstimatePredicate(const TableReference& source, const IndexDefinition& index) const;
   // Returns nothing unless `key` is a column or an index key of a sampled table.
@@ -64,7 +65,7 @@ class Statistics {
     const ScannedTable* table = nullptr;
   };
 
-  std::optional<Key> FindKey(const ExpressionPtr& expression) const;
+  std::optional<Key> FindKey(const ExpressionPtr& expression, bool counts_terms = false) const;
   // `conditions` restrict `key`. Raises `max_row_count` to the size of each table that it joins.
   Selectivity EstimateKey(const Key& key, std::span<const KeyCondition* const> conditions,
                           double& max_row_count);

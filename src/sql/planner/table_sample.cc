@@ -3,8 +3,21 @@
 #include "common/planning_work.h"
 #include "sql/executor/stored_table.h"
 #include "sql/expression/evaluator.h"
+#include "sql/types/index_terms.h"
 
 namespace snapshard::sql {
+namespace {
+
+std::vector<SampledValue> ListSampledTerms(const std::vector<SampledValue>& values) {
+  std::vector<SampledValue> terms;
+  for (const SampledValue& entry : values) {
+    for (const int64_t term : ListTerms(entry.value, /*includes_keys=*/true))
+      terms.push_back({Value::FromInteger(term), entry.weight, entry.block_index});
+  }
+  return terms;
+}
+
+}  // namespace
 
 TableSample::TableSample(std::vector<SampledBlock> blocks) : blocks_(std::move(blocks)) {
   std::erase_if(blocks_, [](const SampledBlock& block) {
@@ -19,17 +32,20 @@ TableSample::TableSample(std::vector<SampledBlock> blocks) : blocks_(std::move(b
   }
 }
 
-std::shared_ptr<const ValueDistribution> TableSample::GetDistribution(
-    const TableDefinition& table, const ExpressionPtr& key) const {
+std::shared_ptr<const ValueDistribution> TableSample::GetDistribution(const TableDefinition& table,
+                                                                      const ExpressionPtr& key,
+                                                                      bool counts_terms) const {
   {
     const std::lock_guard lock(mutex_);
-    for (const auto& [known_key, distribution] : distributions_) {
-      if (*known_key == *key) return distribution;
+    for (const DerivedDistribution& known : distributions_) {
+      if (*known.key == *key && known.counts_terms == counts_terms) return known.distribution;
     }
   }
-  auto distribution = std::make_shared<const ValueDistribution>(EvaluateKey(table, *key));
+  std::vector<SampledValue> values = EvaluateKey(table, *key);
+  if (counts_terms) values = ListSampledTerms(values);
+  auto distribution = std::make_shared<const ValueDistribution>(std::move(values));
   const std::lock_guard lock(mutex_);
-  return distributions_.emplace_back(key, std::move(distribution)).second;
+  return distributions_.emplace_back(key, counts_terms, std::move(distribution)).distribution;
 }
 
 std::vector<SampledValue> TableSample::EvaluateKey(const TableDefinition& table,

@@ -25,10 +25,18 @@ class TableSample {
 
   // The column references of `key` are positions in `table`. A row for which its evaluation fails
   // counts as NULL. Requires: `key` is immutable, and a data node can evaluate it.
+  // With `counts_terms`, it is the distribution of the terms that a GIN index has for `key`.
   std::shared_ptr<const ValueDistribution> GetDistribution(const TableDefinition& table,
-                                                           const ExpressionPtr& key) const;
+                                                           const ExpressionPtr& key,
+                                                           bool counts_terms = false) const;
 
  private:
+  struct DerivedDistribution {
+    ExpressionPtr key;
+    bool counts_terms = false;
+    std::shared_ptr<const ValueDistribution> distribution;
+  };
+
   std::vector<SampledValue> EvaluateKey(const TableDefinition& table, const Expression& key) const;
 
   std::vector<SampledBlock> blocks_;
@@ -36,8 +44,7 @@ class TableSample {
   double table_size_bytes_ = 0;
   size_t memory_size_bytes_ = 0;
   mutable std::mutex mutex_;
-  mutable std::vector<std::pair<ExpressionPtr, std::shared_ptr<const ValueDistribution>>>
-      distributions_;
+  mutable std::vector<DerivedDistribution> distributions_;
 };
 
 // A table that a statement scans.

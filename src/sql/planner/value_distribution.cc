@@ -107,13 +107,12 @@ std::optional<double> Interpolate(const Value& low, const Value& high, const Val
 
 ValueDistribution::ValueDistribution(std::vector<SampledValue> values) {
   AddPlanningWork(values.size() * kNodeVisitCost);
-  double total_weight = 0;
-  for (const SampledValue& entry : values) total_weight += entry.weight;
-  if (total_weight <= 0) return;
+  for (const SampledValue& entry : values) total_weight_ += entry.weight;
+  if (total_weight_ <= 0) return;
   const double row_fraction = 1 / static_cast<double>(values.size());
   std::vector<ValueRun> runs = CountOccurrences(std::move(values));
   if (runs.back().value.IsNull()) {
-    null_fraction_ = runs.back().weight / total_weight;
+    null_fraction_ = runs.back().weight / total_weight_;
     runs.pop_back();
   }
 
@@ -132,17 +131,17 @@ ValueDistribution::ValueDistribution(std::vector<SampledValue> values) {
   for (ValueRun& run : runs) {
     if (run.block_count >= kMinCommonBlockCount && run.weight > max_rare_weight &&
         is_retained(run)) {
-      common_values_.push_back({std::move(run.value), run.weight / total_weight});
+      common_values_.push_back({std::move(run.value), run.weight / total_weight_});
     } else {
       rare_weight += run.weight;
       rare_runs.push_back(std::move(run));
     }
   }
   if (rare_weight <= 0) {
-    rare_value_fraction_ = std::min(row_fraction / 4, kMaxUnseenValueRowCount / total_weight);
+    rare_value_fraction_ = std::min(row_fraction / 4, kMaxUnseenValueRowCount / total_weight_);
     return;
   }
-  rare_fraction_ = rare_weight / total_weight;
+  rare_fraction_ = rare_weight / total_weight_;
   rare_distinct_count_ = EstimateDistinctCount(rare_runs, rare_weight);
   rare_value_fraction_ = rare_fraction_ / rare_distinct_count_;
 

@@ -26,6 +26,7 @@ class ValueDistribution {
  public:
   explicit ValueDistribution(std::vector<SampledValue> values);
 
+  double GetTotalWeight() const { return total_weight_; }
   double GetNullFraction() const { return null_fraction_; }
   double GetDistinctCount() const;  // At least 1.
   double EstimateEqualFraction(const Value& value) const;
@@ -42,6 +43,7 @@ class ValueDistribution {
   // [0, 1], because a column such as a timestamp grows beyond its sample.
   double LocateInHistogram(const Value& value) const;
 
+  double total_weight_ = 0;
   double null_fraction_ = 0;
   std::vector<CommonValue> common_values_;  // Ascending.
   // These describe all other values.

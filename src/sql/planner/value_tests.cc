@@ -37,6 +37,21 @@ double EstimateArrayFraction(const ValueDistribution& distribution, const Value&
                   1.0);
 }
 
+// The terms are assumed to be independent.
+double EstimateTermRows(const ValueDistribution& distribution, const TermQuery& query,
+                        double table_row_count) {
+  double fraction = query.needs_all_terms ? 1 : 0;
+  for (const int64_t term : query.terms) {
+    const double term_fraction =
+        std::min(distribution.EstimateEqualFraction(Value::FromInteger(term)) *
+                     distribution.GetTotalWeight() / table_row_count,
+                 1.0);
+    fraction = query.needs_all_terms ? fraction * term_fraction
+                                     : fraction + (1 - fraction) * term_fraction;
+  }
+  return fraction * table_row_count;
+}
+
 }  // namespace
 
 bool IsKnownAtStart(const Expression& expression) {
@@ -63,6 +78,9 @@ std::optional<double> SelectivityTest::Run(const EvaluationContext& context) con
   if (value != nullptr) {
     const Result<Value> result = Evaluate(*value, {}, context);
     if (!result.IsOk()) return std::nullopt;
+    if (term_operator)
+      return EstimateTermRows(*distribution, MakeTermQuery(*term_operator, *result),
+                              table_row_count);
     return table_row_count * (is_array ? EstimateArrayFraction(*distribution, *result)
                                        : distribution->EstimateEqualFraction(*result));
   }

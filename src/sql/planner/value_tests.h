@@ -11,6 +11,7 @@
 
 #include "sql/expression/expression.h"
 #include "sql/planner/value_distribution.h"
+#include "sql/types/index_terms.h"
 
 namespace snapshard::sql {
 
@@ -54,6 +55,7 @@ struct SelectivityTest {
   bool is_array = false;
   Bound lower;
   Bound upper;
+  std::optional<TermOperator> term_operator;  // With it, `distribution` is one of terms.
 };
 
 // The rows that a LIMIT reads. `offset` may be null.

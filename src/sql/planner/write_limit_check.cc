@@ -15,7 +15,7 @@ int64_t CountWritesPerRow(const PlanNode& modification, const TableDefinition& t
   if (!std::holds_alternative<Delete>(modification.operation) || !table.triggers.empty()) return 1;
   return 1 + std::ranges::count_if(table.indexes, [](const IndexDefinition& index) {
            return !index.is_clustered && !index.is_global && !index.predicate &&
-                  index.HasEntries() && index.state == BuildState::kValid;
+                  !index.IsInverted() && index.state == BuildState::kValid;
          });
 }
 

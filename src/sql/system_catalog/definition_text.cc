@@ -68,7 +68,7 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
     if (const auto collation = index.collations.find(keys.size());
         collation != index.collations.end())
       text += fmt::format(R"( COLLATE "{}")", collation->second);
-    if (!index.HasEntries() && !index.operator_classes[keys.size()].empty())
+    if (index.IsInverted() && !index.operator_classes[keys.size()].empty())
       text += " " + index.operator_classes[keys.size()];
     if (key.order.is_descending) text += " DESC";
     if (key.order.is_nulls_first != key.order.is_descending)
