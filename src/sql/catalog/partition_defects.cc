@@ -82,8 +82,7 @@ class DefectFinder {
     }
     for (const IndexDefinition& index : partition_.indexes) {
       if (index.is_deferrable || (index.is_global && index.parent_id == 0)) {
-        AddUnsupportedMember(
-            index.id, "a deferrable unique key, or an own one without the distribution column,");
+        AddUnsupportedMember(index.id, "a deferrable unique key, or an own global index,");
       }
     }
   }

@@ -264,7 +264,10 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   IndexDefinition index{.name = statement.name,
                         .is_unique = statement.is_unique,
                         .is_nulls_not_distinct = statement.is_nulls_not_distinct,
-                        .method = statement.method};
+                        .method = statement.method,
+                        .is_declared_global = statement.is_global};
+  if (statement.is_global && GetActiveClusterVersion() < 6)
+    return MakeError(sql_state::kFeatureNotSupported, "WITH (global) needs cluster version 6");
 
   for (const ast::IndexElement& element : statement.elements) {
     ASSIGN_OR_RETURN(index.keys.emplace_back(), BindIndexKey(table, element));

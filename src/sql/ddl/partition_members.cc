@@ -143,7 +143,7 @@ bool DdlEditor::IsSameIndex(const IndexDefinition& left, const IndexDefinition& 
   const auto describe_index = [](const IndexDefinition& index) {
     return Encode(std::tie(index.keys, index.included_columns, index.predicate, index.is_unique,
                            index.is_nulls_not_distinct, index.constraint, index.method,
-                           index.operator_classes));
+                           index.operator_classes, index.is_declared_global));
   };
   return describe_index(left) == describe_index(right);
 }

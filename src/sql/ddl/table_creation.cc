@@ -158,8 +158,9 @@ void DdlEditor::ChooseLayout(TableDefinition& table) {
 }
 
 bool DdlEditor::IsGlobal(const TableDefinition& table, const IndexDefinition& index) {
-  return index.is_unique && !table.IsReplicated() &&
-         !HasKeyColumn(index, *table.distribution_column);
+  if (table.IsReplicated()) return false;
+  if (index.is_declared_global) return index.keys[0].GetColumn() != table.distribution_column;
+  return index.is_unique && !HasKeyColumn(index, *table.distribution_column);
 }
 
 void DdlEditor::ReplaceStorage(TableDefinition& table) {

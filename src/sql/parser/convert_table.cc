@@ -129,13 +129,29 @@ ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
   RefuseIf(method != "btree" &&
                (node.unique || (method != "gin" && method != "hash" && method != "brin")),
            fmt::format("index method \"{}\"", node.accessMethod));
-  CheckStorageOptions(node.options, node.tableSpace);
+  CheckStorageOptions(nullptr, node.tableSpace);
+  bool is_global = false;
+  for (const DefElem* option : GetElements<DefElem>(node.options)) {
+    const std::string_view name = option->defname;
+    if (name == "global") {
+      const std::string value = ConvertOptionValue(*option);
+      is_global = value == "true" || value == "on";
+      RefuseIf(!is_global && value != "false" && value != "off",
+               fmt::format(R"(value "{}" of storage parameter "global")", value));
+    } else {
+      CheckStorageOption(*option);
+      is_global |= name == "fillfactor" && ConvertOptionValue(*option) == kGlobalIndexFillFactor;
+    }
+  }
+  RefuseIf(is_global && (node.unique || method != "btree"),
+           "WITH (global) on a unique index, or with another method than btree,");
   ast::CreateIndex index{.name = ToText(node.idxname),
                          .table = ConvertRelationName(*node.relation),
                          .has_if_not_exists = node.if_not_exists,
                          .is_unique = node.unique,
                          .is_nulls_not_distinct = node.nulls_not_distinct,
                          .is_concurrent = node.concurrent,
+                         .is_global = is_global,
                          .method = method,
                          .elements = ConvertIndexElements(node.indexParams),
                          .predicate = ConvertExpression(node.whereClause)};
@@ -428,11 +444,13 @@ ast::Identity TreeConverter::ConvertIdentity(const Constraint& node) {
 // Accepts the parameters that tune PostgreSQL's storage and cannot change a result.
 void TreeConverter::CheckStorageOptions(const List* options, const char* tablespace) {
   RefuseIf(tablespace != nullptr && ToText(tablespace) != "pg_default", "TABLESPACE");
-  for (const DefElem* option : GetElements<DefElem>(options)) {
-    const std::string_view name = option->defname;
-    if (name == "fillfactor" || name.starts_with("autovacuum_")) continue;
-    Refuse(fmt::format("storage parameter \"{}\"", name), option->location);
-  }
+  for (const DefElem* option : GetElements<DefElem>(options)) CheckStorageOption(*option);
+}
+
+void TreeConverter::CheckStorageOption(const DefElem& option) {
+  const std::string_view name = option.defname;
+  if (name == "fillfactor" || name.starts_with("autovacuum_")) return;
+  Refuse(fmt::format("storage parameter \"{}\"", name), option.location);
 }
 
 std::optional<ast::Distribution> TreeConverter::TakeDistribution() {

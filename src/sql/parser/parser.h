@@ -19,6 +19,9 @@ struct DistributionOption {
 inline constexpr DistributionOption kHashColumnOption{"0e1", "/* DISTRIBUTE BY HASH */"};
 inline constexpr DistributionOption kReplicationColumnOption{"0e2",
                                                              "/* DISTRIBUTE BY REPLICATION */"};
+// A printed index has WITH (global) as this spelling of the default fillfactor, for the same
+// reason.
+inline constexpr std::string_view kGlobalIndexFillFactor = "9e1";
 
 inline constexpr size_t kMaxSqlTextSize = size_t{16} << 20;
 // Bounds the recursion of everything that walks the AST. AND, OR and UNION chains count as one.

@@ -144,6 +144,7 @@ class TreeConverter {
   ast::Constraint ConvertConstraint(const Constraint& node);
   ast::Identity ConvertIdentity(const Constraint& node);
   void CheckStorageOptions(const List* options, const char* tablespace);
+  void CheckStorageOption(const DefElem& option);
   std::optional<ast::Distribution> TakeDistribution();
 
   // convert_routine.cc. An empty result means that the statement concerns no routine.

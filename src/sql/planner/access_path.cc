@@ -138,7 +138,10 @@ class PathBuilder {
     if (path.scan.term_search)
       return table_.IsPartitioned() ? nullptr : table_.FindClusteredIndex();
     const IndexDefinition* index = path.scan.index;
-    return index != nullptr && index->is_global ? nullptr : index;
+    // The look-ups of rows keep the order of one group's entries.
+    const bool is_scattered = index != nullptr && index->is_global &&
+                              (path.route.kind != RouteKind::kKey || path.scan.is_point);
+    return is_scattered ? nullptr : index;
   }
 
   // Searches for the most selective condition, or without statistics for the first one. Returns

@@ -50,6 +50,7 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
   Subplan plan =
       builder.MakeLeaf(std::move(path.scan), {key, distribution_value}, Site::kDataNodes);
   builder.SetRoute(plan, path.route);
+  builder.RecordEstimate(plan.node, path.range_row_count);
   const StatementAnalysis& analysis = builder.GetAnalysis();
   builder.AddApply(plan, kind, nullptr, [&] {
     Subplan rows = MakeRowScan(
@@ -93,6 +94,7 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   if (path.scan.index != nullptr && path.scan.index->is_global) {
     plan = BuildGlobalIndexScan(builder, source, path, columns, physical::ApplyKind::kInner,
                                 [](Subplan&) {});
+    plan.order = std::move(path.order);
   } else {
     plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
     plan.order = std::move(path.order);

@@ -83,12 +83,14 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
 
 std::string DefinitionFormatter::FormatIndex(const IndexDefinition& index) const {
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING {} {}{}{}",
+      "CREATE {}INDEX {} ON {}{} USING {} {}{}{}{}",
       index.is_unique || index.is_deferrable ? "UNIQUE " : "", QuoteIdentifier(index.name),
       table_.IsPartitioned() ? "ONLY " : "",
       FormatRelationName(catalog_, is_pretty_ ? access_ : AccessContext{.search_path = {}},
                          {.table = &table_}),
       index.method, FormatIndexColumns(index), FormatNullTreatment(index),
+      index.is_declared_global ? fmt::format(" WITH (fillfactor='{}')", kGlobalIndexFillFactor)
+                               : "",
       index.predicate == nullptr ? "" : " WHERE " + FormatCondition(index.predicate));
 }
 
