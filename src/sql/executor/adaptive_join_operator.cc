@@ -58,6 +58,9 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
         cost += AdaptiveJoin::kRemoteLookupCost;
         if (remote->call.route.kind == RouteKind::kAllGroups)
           cost += AdaptiveJoin::kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
+      } else if (const auto* apply = std::get_if<physical::Apply>(&node->operation);
+                 apply != nullptr && apply->guard) {
+        continue;  // Of TryAddBatchedSemiJoin(). It runs for few rows.
       } else if (node->children.size() > 1 && SendsRequestsInEachRun(node->children[1])) {
         cost += kUnbatchedLookupCost;
       }

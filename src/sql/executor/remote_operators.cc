@@ -211,7 +211,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
       round_row_count_ =
           operation_.call.acquires_locks || operation_.apply.avoids_read_ahead
               ? row_count_hint
-              : std::max(row_count_hint, std::min(2 * round_row_count_, kBatchRowCount));
+              : std::max(row_count_hint, std::min(4 * round_row_count_, kBatchRowCount));
       if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));
       CO_RETURN_IF_ERROR(StartRound());
       if (input_.IsAtEnd()) FinishRequests(operation_.call, *state_.coordinator);

@@ -4,6 +4,7 @@
 #include "sql/planner/on_demand_locks.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
+#include "sql/planner/subquery_batching.h"
 
 namespace snapshard::sql {
 namespace {
@@ -228,7 +229,19 @@ class JoinBuilder {
   }
 
   void AddLookups(Subplan& left, const PlanNode& right_node) {
-    builder_.AddApply(left, GetApplyKind(kind_), nullptr, [&] {
+    const auto add_apply = [&](Subplan& plan, const ExpressionPtr& guard) {
+      AddApply(plan, right_node, guard);
+    };
+    const bool is_batched =
+        !YieldsRightColumns() && std::holds_alternative<Join>(right_node.operation) &&
+        CanPlanTwice(right_node) && !HasSideEffects(left_node_) &&
+        TryAddBatchedSemiJoin(builder_, left, PushDownPredicates(right_node, conjuncts_, analysis_),
+                              kind_ == JoinKind::kAnti, add_apply);
+    if (!is_batched) add_apply(left, nullptr);
+  }
+
+  void AddApply(Subplan& left, const PlanNode& right_node, const ExpressionPtr& guard) {
+    builder_.AddApply(left, GetApplyKind(kind_), guard, [&] {
       Request request{.preference = {.has_limit = !YieldsRightColumns()}};
       if (YieldsRightColumns()) request.columns = request_.columns;
       const bool is_limited = kind_ == JoinKind::kInner && request_.sorted_limit &&

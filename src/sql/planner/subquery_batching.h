@@ -11,4 +11,10 @@ namespace snapshard::sql {
 void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& subquery,
                            const ExpressionPtr& guard, absl::FunctionRef<void(Subplan&)> add_apply);
 
+// Adds a semi or anti join with `right`, which has the join's conditions, if that is a chain of
+// joins whose every run would cost round trips. Otherwise it has no effect, and returns false.
+// `add_apply` adds the join with one run for each row that satisfies a guard, which may be null.
+bool TryAddBatchedSemiJoin(PlanBuilder& builder, Subplan& plan, const PlanNode& right, bool is_anti,
+                           absl::FunctionRef<void(Subplan&, const ExpressionPtr&)> add_apply);
+
 }  // namespace snapshard::sql

@@ -48,3 +48,11 @@ COMMIT;
 CREATE FUNCTION close_order(order_id int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE open_count bigint; BEGIN UPDATE orders SET deleted_at = 1 WHERE id = order_id; SELECT count(*) INTO open_count FROM orders WHERE deleted_at IS NULL; UPDATE orders SET region = open_count WHERE id = order_id; RETURN open_count; END $$;
 SELECT close_order(20), close_order(21);
 SELECT region FROM orders WHERE id IN (20, 21);
+-- let bound: 0 ; 1 ; 2 ; 3 ; NULL
+-- let rank_order: region ; region DESC ; deleted_at ; deleted_at DESC, region
+SELECT n, count(*), max(total) FROM (SELECT dense_rank() OVER w AS n, sum(id) OVER w AS total FROM orders WINDOW w AS (ORDER BY ${rank_order})) r WHERE n <= ${bound} GROUP BY 1;
+-- An outer row has no candidate, a few, or more than a batch tries. Its match is the first, the last or none of them.
+-- let existence: EXISTS ; NOT EXISTS
+-- let candidates: b.region = a.id - 1 ; b.paid_at BETWEEN a.id AND 3 * a.id - 9
+-- let last_test: c.paid_at > 0 ; c.paid_at IN (20, 7999) ; c.paid_at = 9000 ; c.code = ''
+SELECT id FROM orders a WHERE id < 30 AND ${existence} (SELECT FROM orders b JOIN orders c ON c.id = b.paid_at WHERE ${candidates} AND ${last_test});
