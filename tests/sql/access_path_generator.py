@@ -10,6 +10,7 @@ TEXTS = ["", "a", "ab", "abc", "a%", "a_c", "a\\", "b", "é", "éa", "\U0010ffff
 PATTERNS = ["a%", "ab_", "%b", "_", "", "a", "a\\%", "a\\_%", "a\\\\", "é%", "\U0010ffff%", None]
 EXPRESSIONS = ["^ab", "^ab?", "^abc*$", "^a_c", "^ab|^b", "^aé{0}", "^.b", "^"]
 COLUMNS = ["owner", "size", "amount", "label"]
+GLOBAL_OPTION = "/*snapshard: WITH (global)*/"
 DIRECTIONS = ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 
 
@@ -45,6 +46,9 @@ class AccessPathGenerator:
         yield "CREATE INDEX by_expression ON entries ((id % 7 - size), owner)"
         yield "CREATE INDEX partial_index ON entries (id) WHERE id / 50 = 2"
         yield "CREATE INDEX ON entries (id)"
+        yield f"CREATE INDEX declared_size ON entries (size, id DESC) {GLOBAL_OPTION}"
+        yield (f"CREATE INDEX declared_amount ON entries (amount, label) {GLOBAL_OPTION} "
+               "WHERE amount IS NOT NULL")
 
     @staticmethod
     def generate_unrelated_rows():
@@ -129,6 +133,18 @@ class AccessPathGenerator:
             f"LEFT JOIN entries b ON b.id = a.id + a.size GROUP BY 1 ORDER BY {key} {limit}",
             f"SELECT a.{first}, a.id, b.id FROM (SELECT * {rows}) a "
             f"JOIN entries b ON b.id = a.id + a.size ORDER BY {key}, 3, 2 {limit}",
+            f"SELECT a.id, b.id FROM (SELECT * {rows}) a JOIN entries b "
+            f"ON b.{first} = a.{first} WHERE a.id < 9 "
+            f"ORDER BY b.{self.indexes[index][-1]}, 2, 1 {limit}",
+            f"SELECT b.id FROM (SELECT * {rows}) a JOIN entries b ON b.size = a.size "
+            f"WHERE a.id < 9 ORDER BY b.id DESC {limit}",
+            f"SELECT b.{first}, b.id FROM (SELECT * {rows}) a JOIN entries b "
+            f"ON b.{first} = a.{first} ORDER BY b.{key}, 2 {limit}",
+            f"SELECT id {rows} AND (id % 3 = 0 OR id IN (SELECT size * 7 FROM entries)) "
+            f"ORDER BY {key}, id {limit}",
+            f"SELECT id {rows} AND {self.random.choice(['', 'NOT'])} EXISTS ("
+            f"SELECT FROM entries b JOIN entries c ON c.id = b.id + 1 "
+            f"WHERE b.{first} = entries.{first} AND c.id % 150 = entries.id)",
             f"SELECT id {rows} AND {self.random.choice(['', 'NOT'])} EXISTS ("
             "SELECT FROM entries b WHERE b.id = entries.id + entries.owner AND NOT EXISTS ("
             "SELECT FROM entries c WHERE c.id = entries.id * entries.size))",
@@ -164,6 +180,8 @@ class AccessPathGenerator:
             f"SELECT n, id FROM generate_series(0, 3) n "
             f"LEFT JOIN entries ON size = n AND ({condition})",
             f"UPDATE entries SET size = (size + 1) % 6 WHERE {condition} RETURNING id",
+            f"SELECT id FROM entries WHERE size = {self.random.randrange(6)} AND ({condition}) "
+            f"ORDER BY id {self.random.choice(['', 'DESC'])} LIMIT 7",
         ])
         if self.random.random() < 0.5:
             if parameters is None and self.random.random() < 0.5:

@@ -110,6 +110,8 @@ GRAMMAR = {
         "DROP TABLE $leaf $cascade", "ALTER TABLE $leaf RENAME TO $leaf2",
         "ALTER TABLE $leaf SET SCHEMA s", "ALTER TABLE s.$leaf SET SCHEMA public",
         "CREATE INDEX $index ON $table ($column)", "DROP INDEX $index",
+        "CREATE INDEX $index ON $table ($column) WITH (fillfactor='9e1')",  # It is global.
+        "CREATE INDEX $index ON $table USING gin ((ARRAY[$column]))",
         "CREATE INDEX $index ON $table (($function($column))) WHERE $column2 IS NOT NULL",
     ],
     "security": [

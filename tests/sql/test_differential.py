@@ -9,6 +9,7 @@ import pytest
 
 from access_path_generator import AccessPathGenerator
 from case_file import Case, read_cases
+from containment_generator import ContainmentGenerator
 from differential import compare_sessions, execute_case
 from foreign_key_generator import ForeignKeyGenerator
 from query_generator import QueryGenerator
@@ -142,6 +143,8 @@ def test_random_access_paths(seed, group_count, layout, statistics, get_cluster_
         run_setup(*generator.generate_setup(is_partitioned), generator.generate_rows())
         cases = [generator.generate_case() for _ in range(ACCESS_PATH_STATEMENT_COUNT)]
         patterns = dict(ACCESS_PATH_PATTERNS)
+        if layout == "hashed" and statistics == "missing":
+            patterns["global index"] = r"Global Index Scan.* using declared_"
         if statistics == "wrong":
             run_setup("DELETE FROM entries", generator.generate_unrelated_rows())
             wait_until(lambda: "estimated rows" in read_plan(comparison.connection, cases[0]))
@@ -154,6 +157,25 @@ def test_random_access_paths(seed, group_count, layout, statistics, get_cluster_
     unused_paths = {name for name, pattern in patterns.items()
                     if not any(re.search(pattern, plan) for plan in plans)}
     assert not unused_paths
+
+
+@pytest.mark.parametrize("group_count, layout", [
+    pytest.param(group_count, layout, marks=create_group_marker(group_count))
+    for group_count, layout in [(1, "hashed"), (3, "hashed"), (3, "replicated"), (3, "parallel")]
+])
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_containment(seed, group_count, layout, get_cluster_url, reference_url):
+    generator = ContainmentGenerator(f"{seed} {group_count} {layout}")
+    with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+        for statement in generator.generate_setup(seed % 2 == 1 and layout != "replicated"):
+            assert comparison.run_case(Case("setup", statement)).sqlstate is None
+        plans = ""
+        for case in (generator.generate_case() for _ in range(ACCESS_PATH_STATEMENT_COUNT)):
+            plans += read_plan(comparison.connection, case)
+            assert comparison.run_case(case).sqlstate is None, case.statement
+    if layout != "parallel":  # There, statistics may prefer a table scan.
+        assert set(re.findall(r"using (by_\w+)", plans)) == {
+            "by_body", "by_path", "by_arrays", "by_member"}
 
 
 def execute_and_roll_back(connection, statement):

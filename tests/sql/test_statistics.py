@@ -157,3 +157,33 @@ def test_expanded_function_needs_its_privilege(cluster, orders):
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 caller.execute("SELECT FROM list_days() LIMIT 1")
             caller.execute("ROLLBACK")
+
+
+def test_frequency_of_a_term_chooses_between_a_gin_index_and_a_table_scan(connection):
+    connection.execute(f"""
+        CREATE TABLE documents (id int PRIMARY KEY, body jsonb);
+        INSERT INTO documents SELECT g, jsonb_build_object('kind', g % 2, 'reference', g)
+        FROM generate_series(1, {ROW_COUNT}) g;
+        CREATE INDEX by_body ON documents USING gin (body)""")
+    wait_for_sample(connection, "documents")
+    for operand, indexes, row_count in [('{"kind": 1}', [], ROW_COUNT // 2), ("{}", [], ROW_COUNT),
+                                        ('{"kind": 1, "reference": 29001}', ["by_body"], 1)]:
+        query = "SELECT id FROM documents WHERE body @> %s"
+        assert list_indexes(connection, query, [operand]) == indexes
+        assert connection.execute(query, [operand], prepare=True).rowcount == row_count
+
+
+@pytest.mark.parametrize("query, pattern", [
+    ("SELECT id FROM orders WHERE state = 'open' OR id IN (SELECT day FROM orders WHERE id < 99) "
+     "ORDER BY day, state LIMIT 5", "Incremental Sort"),
+    ("SELECT b.id FROM orders a JOIN orders b ON b.customer_id = a.id WHERE a.day = 7 "
+     "ORDER BY b.id DESC LIMIT 5", r"(?s)Lookup Join.*Partial Limit.*Backward using by_customer"),
+    ("SELECT b.id FROM orders a JOIN orders b ON b.id = a.day WHERE a.state = 'open' "
+     "ORDER BY b.id LIMIT 5", "merged by day"),
+    ("SELECT id FROM orders a WHERE day = 7 AND EXISTS (SELECT FROM orders b JOIN orders c "
+     "ON c.day = b.id WHERE b.customer_id = a.id)", r"Semi Join if .*match_count"),
+    ("SELECT * FROM (SELECT id, dense_rank() OVER (ORDER BY day) FROM orders) ranks "
+     "WHERE dense_rank < 3", r"(?s)Limit: peer groups.*using by_day"),
+])
+def test_page_or_batch_is_planned(orders, query, pattern):
+    assert re.search(pattern, explain_query(orders, query))

@@ -32,12 +32,14 @@ std::string FormatSchema(std::string_view layout) {
       layout, kValueCount, kRowCount - 1);
 }
 
-// Yields true if a lookup of each value of `key` finds the rows that a scan does.
-std::string FormatComparison(std::string_view key) {
+// Yields true if a lookup of each value, for which `condition` has a placeholder, finds the rows
+// that a scan does.
+std::string FormatComparison(std::string_view condition) {
   std::vector<std::string> lookups;
   lookups.reserve(kValueCount);
   for (int value = 0; value < kValueCount; ++value)
-    lookups.push_back(fmt::format("SELECT id, a FROM t WHERE {} = {} AND b >= 0", key, value));
+    lookups.push_back(fmt::format("SELECT id, a FROM t WHERE {} AND b >= 0",
+                                  fmt::format(fmt::runtime(condition), value)));
   return fmt::format(
       "SELECT (SELECT array_agg(100 * id + a ORDER BY id) FROM ({}) found) ="
       " (SELECT array_agg(100 * id + a ORDER BY id) FROM t WHERE b + 0 >= 0)",
@@ -84,19 +86,22 @@ class BuildWorkload {
   // A definition stays until its index is checked, because a lost build may be resumed.
   Task<bool> RunBuild(WireConnection& connection) {
     constexpr struct {
-      std::string_view kind, definition, key;
-    } kIndexes[] = {{"", "(a)", "a"},
-                    {"", "(a DESC, b) WHERE b >= 0", "a"},
-                    {"", "((a + 0))", "a + 0"},
-                    {"UNIQUE", "(a, id)", "a"},
-                    {"UNIQUE", "(a, b)", "a"}};  // The last one is global.
+      std::string_view kind, definition, condition;
+    } kIndexes[] = {
+        {"", "(a)", "a = {}"},
+        {"", "(a DESC, b) WHERE b >= 0", "a = {}"},
+        {"", "((a + 0))", "a + 0 = {}"},
+        {"UNIQUE", "(a, id)", "a = {}"},
+        {"UNIQUE", "(a, b)", "a = {}"},  // It is global.
+        {"", "(a) WITH (global)", "a = {}"},
+        {"", "USING gin ((ARRAY[a, -1, 1000 + b]))", "ARRAY[a, -1, 1000 + b] @> ARRAY[-1, {}]"}};
     if (!index_number_) {
       if (!clients_.CountOutcome("drop", co_await Send(connection, "DROP INDEX IF EXISTS i")))
         co_return false;
-      const bool omits_last = is_partitioned_ && GetActiveClusterVersion() < 6;
-      index_number_ = random_.GenerateBelow(std::size(kIndexes) - (omits_last ? 1 : 0));
+      const size_t omitted_count = GetActiveClusterVersion() >= 6 ? 0 : is_partitioned_ ? 3 : 2;
+      index_number_ = random_.GenerateBelow(std::size(kIndexes) - omitted_count);
     }
-    const auto& [kind, definition, key] = kIndexes[*index_number_];
+    const auto& [kind, definition, condition] = kIndexes[*index_number_];
     if (!clients_.CountOutcome("set", co_await Send(connection, std::string(kRangeSetting))))
       co_return false;
     // A random fault seldom falls into a build, which is short.
@@ -111,7 +116,7 @@ class BuildWorkload {
     if (build.error.HasCode(sql_state::kConnectionFailure) ||
         build.error.HasCode(sql_state::kObjectInUse) || !clients_.CountOutcome("build", build))
       co_return false;
-    const std::string comparison = FormatComparison(key);
+    const std::string comparison = FormatComparison(condition);
     const Response plan = co_await Send(connection, "EXPLAIN " + comparison);
     if (!clients_.CountOutcome("explain", plan)) co_return false;
     EXPECT_THAT(fmt::to_string(plan.results.at(0).rows), HasSubstr("using i on t"));
@@ -198,8 +203,9 @@ TEST_P(ResumedBuildTest, FinishesOnAnotherCoordinator) {
   EXPECT_EQ(writer_->RunQuery("COMMIT"), "COMMIT;Z;");
   cluster_.simulation.RunFor(1s);
   EXPECT_EQ(ReadProgress(), "SELECT 0;Z;");
-  EXPECT_THAT(client_->RunQuery("EXPLAIN " + FormatComparison("a")), HasSubstr("using i on t"));
-  EXPECT_THAT(client_->RunQuery(FormatComparison("a")), StartsWith("t;"));
+  EXPECT_THAT(client_->RunQuery("EXPLAIN " + FormatComparison("a = {}")),
+              HasSubstr("using i on t"));
+  EXPECT_THAT(client_->RunQuery(FormatComparison("a = {}")), StartsWith("t;"));
 }
 
 TEST_P(ResumedBuildTest, EndsWithDropIndex) {
