@@ -68,6 +68,7 @@ struct FragmentRequest {
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
+  bool is_statement_inserting = false;    // It locks only new keys, and the rows they reference.
   bool has_increment_plan = false;  // A READ COMMITTED statement would share the lock of its row.
   bool is_call = false;             // It is a delegated call, as in txn/call_access.h.
   // It belongs to a routine's write within the scope of a READ COMMITTED statement.
@@ -202,6 +203,10 @@ class Transaction : public StatementTransaction {
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001. A retry may decline, if such an attempt would fail again.
   virtual void MarkOneShot() = 0;
+  // Whether a READ COMMITTED transaction that was one-shot should be marked so again, because its
+  // last statements have locked all that they have read. Its snapshot is then provisional.
+  // Requires: IsSnapshotExpired(), and its catalog is the loop's newest one.
+  virtual bool ShouldResumeOneShot() const { return false; }
   virtual bool IsOneShot() const { return false; }
   // Whether the attempt has failed only in order to take its locks in the order of its requests,
   // to run one statement at a time, or to repeat a delegated call. That happens a bounded number

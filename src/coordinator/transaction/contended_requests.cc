@@ -297,6 +297,10 @@ bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client) {
          });
 }
 
+bool ExemptsInsertsFromLockOrder(const Attempt& attempt) {
+  return attempt.scopes.IsOneShot() && HasAwaitedRows(attempt);
+}
+
 bool HasOvertakenRequest(const Attempt& attempt) {
   return std::ranges::any_of(attempt.participants, [&](const Participant& waiter) {
     return IsUnfinished(waiter) &&

@@ -28,6 +28,9 @@ void RequestEarlyProposals(Attempt& attempt);
 bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client);
 // Whether a group may have passed its locks on. The attempt then waits only for other commits.
 bool MayHavePassedLocksOn(const Attempt& attempt);
+// Whether an insertion counts as no later request. A group does not report which of its rows has a
+// waiter, so after earlier contention every overlapping insertion would look like a lock inversion.
+bool ExemptsInsertsFromLockOrder(const Attempt& attempt);
 // Whether a request is outstanding, and a later one has gone to another group.
 bool HasOvertakenRequest(const Attempt& attempt);
 // For a probe with `reports_wait` or `reports_waiter`.

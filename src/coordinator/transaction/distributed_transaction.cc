@@ -104,7 +104,17 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
 void DistributedTransaction::MarkOneShot() {
   attempt_.mode = attempt_.plan.mode;
   if (attempt_.mode == AttemptMode::kInteractive) return;
+  if (IsSnapshotExpired())
+    attempt_.scopes.Start(cluster_.proxy.ShareCachedSnapshot(), /*is_provisional=*/true);
   attempt_.scopes.MarkOneShot(/*validates_tables=*/attempt_.plan.history.used_table_count == 0);
+}
+
+bool DistributedTransaction::ShouldResumeOneShot() const {
+  // Only a first attempt does, so whatever then fails it cannot fail its retry.
+  return attempt_.scopes.CanResumeOneShot() && attempt_.mode == AttemptMode::kEarlyRelease &&
+         attempt_.id == attempt_.age && !attempt_.is_id_exposed && !attempt_.HasFailed() &&
+         !locks_.HasExplicitLocks() &&
+         attempt_.map_version == cluster_.snapshots.GetBucketMap().version;
 }
 
 void DistributedTransaction::AdvanceRequests() {

@@ -46,6 +46,7 @@ class DistributedTransaction final : public Transaction {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
   void MarkOneShot() override;
+  bool ShouldResumeOneShot() const override;
   bool IsOneShot() const override { return attempt_.scopes.IsOneShot(); }
   bool NeedsSequentialAttempt() const override {
     return IsChangeOfStrategy(attempt_.GetAbortCause());

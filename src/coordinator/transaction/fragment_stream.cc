@@ -173,7 +173,9 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
       execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
   if (request_.command_id != attempt_.broadcast_command_id) ++attempt_.last_request_number;
   if (request_.is_broadcast) attempt_.broadcast_command_id = request_.command_id;
-  participant->last_request_number = request_number_ = attempt_.last_request_number;
+  request_number_ = attempt_.last_request_number;
+  if (!request_.is_statement_inserting || !ExemptsInsertsFromLockOrder(attempt_))
+    participant->last_request_number = request_number_;
   if (participant->outstanding_request_count++ == 0) {
     participant->first_waiting_request_number = request_number_;
     participant->has_reported_wait = false;

@@ -8,6 +8,8 @@ using SnapshotState = StatementScope::SnapshotState;
 
 // Only a statement's scope can lie directly on that of the transaction.
 constexpr size_t kOutermostStatementIndex = 1;
+// So many statements in a row that lock all their reads suggest a loop of writes.
+constexpr uint32_t kMinCachedStatementCount = 4;
 
 Error MakeOutdatedReadError() {
   return {.code = sql_state::kSerializationFailure,
@@ -84,6 +86,11 @@ Status ScopeStack::EndOneShot() {
   return {};
 }
 
+bool ScopeStack::CanResumeOneShot() const {
+  return GetDepth() == 1 && cached_statement_count_ >= kMinCachedStatementCount &&
+         increment_request_count_ == 0;
+}
+
 void ScopeStack::ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map) {
   auto imported = std::make_shared<SharedSnapshot>();
   imported->snapshot = std::move(snapshot);
@@ -114,6 +121,7 @@ uint64_t ScopeStack::PushStatement(std::shared_ptr<const SharedSnapshot> cached_
                                    const StatementHistory& history) {
   CHECK(!IsOneShot() && !IsInStatement() && !IsProvisional());
   scopes_.back().reads = {};
+  if (cached_snapshot != nullptr) ++cached_statement_count_;
   auto latest_snapshot = GetTop().latest_snapshot;
   StatementScope& scope = Push(Kind::kStatement);
   scope.latest_snapshot = std::move(latest_snapshot);
@@ -182,6 +190,7 @@ ScopeStack::ResponseEffect ScopeStack::RecordResponse(const FragmentRequest& req
                                                       bool has_attempt_failed) {
   StatementScope& scope = FindSender(mode);
   ReadSet& reads = scope.reads;
+  if (request.has_increment_plan) ++increment_request_count_;
   if (mode.rule == ReadRule::kProvisionalRead) {
     RecordSkippedWriters(reads.provisional_read, response);
     return {};
@@ -313,6 +322,7 @@ void ScopeStack::ReplaceSnapshot(std::shared_ptr<const SharedSnapshot> snapshot,
   scope.snapshot = std::move(snapshot);
   scope.snapshot_state = SnapshotState::kConfirmed;
   scope.reads.has_newer_version = has_unconfirmed_version_ = false;
+  cached_statement_count_ = 0;
 }
 
 void ScopeStack::AddCommitConditions(session_protocol::Commit& commit) const {

@@ -64,6 +64,9 @@ class ScopeStack {
   // With `validates_tables`, unlocked reads of unused tables do not keep the snapshot from moving.
   void MarkOneShot(bool validates_tables);
   Status EndOneShot();
+  // Whether no statement is running, the last ones have needed no snapshot of their own, and none
+  // may have taken an increment lock.
+  bool CanResumeOneShot() const;
   void FreezeSnapshot() { RecordUnlockedRead(scopes_.back(), GetVersion()); }
   void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
   void SetLatestSnapshot(std::shared_ptr<const SharedSnapshot> snapshot) {
@@ -147,7 +150,9 @@ class ScopeStack {
   ReadRule transaction_rule_ = ReadRule::kSnapshot;  // Outside the scopes of statements.
   bool validates_tables_ = false;
   bool has_unconfirmed_version_ = false;  // A scope with `has_newer_version` has ended.
-  uint64_t newer_response_count_ = 0;     // Of the responses that have set `has_newer_version`.
+  uint32_t cached_statement_count_ = 0;   // Of the statements since the last confirmed snapshot.
+  uint32_t increment_request_count_ = 0;
+  uint64_t newer_response_count_ = 0;  // Of the responses that have set `has_newer_version`.
   std::vector<TransactionId> predecessor_ids_;
   size_t committed_predecessor_count_ = 0;  // The first ones are known to have committed.
 };

@@ -48,8 +48,6 @@ struct PlanInspector {
   // `precedes_request` is true within the input of a RemoteApply.
   void InspectNode(const PhysicalNode& node, bool precedes_request) {
     const physical::RemoteCall* call = FindRemoteCall(node);
-    has_search |= std::holds_alternative<physical::Scan>(node.operation) ||
-                  std::holds_alternative<physical::FindConflict>(node.operation);
     has_read_request |= call != nullptr && !call->acquires_locks;
     has_other_session_use |= std::holds_alternative<physical::VirtualTableScan>(node.operation);
     if (const auto* scan = std::get_if<physical::FunctionScan>(&node.operation)) {
@@ -82,7 +80,6 @@ struct PlanInspector {
     }
   }
 
-  bool has_search = false;
   bool has_read_request = false;
   bool reads_clock = false;
   bool uses_sequences = false;
@@ -114,9 +111,6 @@ bool CountUnlockedScans(const PhysicalNode& node, int& unlocked_scan_count) {
           [](const auto&) {},
       },
       node.operation);
-  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
-    is_eligible &= expression == nullptr || !UsesSession(expression);
-  });
   return is_eligible && std::ranges::all_of(node.children, [&](const PhysicalNode& child) {
            return CountUnlockedScans(child, unlocked_scan_count);
          });
@@ -125,6 +119,20 @@ bool CountUnlockedScans(const PhysicalNode& node, int& unlocked_scan_count) {
 bool LocksAllScans(const PhysicalNode& node) {
   int unlocked_scan_count = 0;
   return CountUnlockedScans(node, unlocked_scan_count) && unlocked_scan_count <= 0;
+}
+
+bool LacksSessionUse(const PhysicalNode& node) {
+  bool uses_session = false;
+  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+    uses_session |= expression != nullptr && UsesSession(expression);
+  });
+  return !uses_session && std::ranges::all_of(node.children, LacksSessionUse);
+}
+
+bool LacksSearchNode(const PhysicalNode& node) {
+  return !std::holds_alternative<physical::Scan>(node.operation) &&
+         !std::holds_alternative<physical::FindConflict>(node.operation) &&
+         std::ranges::all_of(node.children, LacksSearchNode);
 }
 
 bool WaitsForAllLocks(const PhysicalNode& node) {
@@ -162,22 +170,32 @@ bool TestAllRoots(const ExecutablePlan& plan, const auto& predicate) {
          });
 }
 
-bool IsPureRead(const ExecutablePlan& plan) {
+// Requires: the plan acquires no locks.
+RequestPattern GetReadPattern(const ExecutablePlan& plan) {
   PlanInspector inspector;
   const auto inspect_tree = [&](const PhysicalNode& root) {
     inspector.InspectNode(root, /*precedes_request=*/false);
     return !inspector.has_other_session_use && !inspector.uses_sequences;
   };
-  return TestAllRoots(plan, inspect_tree) && inspector.has_read_request &&
-         (plan.fallback == nullptr || IsPureRead(*plan.fallback));
+  if (!TestAllRoots(plan, inspect_tree)) return {};
+  return {.is_pure_read = inspector.has_read_request &&
+                          (plan.fallback == nullptr || GetReadPattern(*plan.fallback).is_pure_read),
+          .is_pure_computation = !inspector.has_read_request && plan.fallback == nullptr &&
+                                 plan.table_accesses.GetAccesses().empty()};
+}
+
+bool LocksAllScannedRows(const ExecutablePlan& plan) {
+  if (!plan.triggers.calls.empty()) return false;  // A trigger may run any query.
+  return plan.acquires_locks && plan.fallback == nullptr && TestAllRoots(plan, LocksAllScans);
 }
 
 }  // namespace
 
 bool LocksAllReads(const ExecutablePlan& plan) {
-  if (!plan.triggers.calls.empty()) return false;  // A trigger may run any query.
-  return plan.acquires_locks && plan.fallback == nullptr && TestAllRoots(plan, LocksAllScans);
+  return LocksAllScannedRows(plan) && TestAllRoots(plan, LacksSessionUse);
 }
+
+bool LacksSearch(const ExecutablePlan& plan) { return TestAllRoots(plan, LacksSearchNode); }
 
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
 
@@ -202,7 +220,7 @@ bool HasOnDemandVariant(const ExecutablePlan& plan) {
 }
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
-  if (!plan.acquires_locks) return {.is_pure_read = IsPureRead(plan)};
+  if (!plan.acquires_locks) return GetReadPattern(plan);
   if (plan.fallback != nullptr || HasNonWaitingLock(plan)) return {};
   // A successor would start with that role.
   if (std::ranges::any_of(plan.deferred_steps, NeedsOwnerRole)) return {};
@@ -215,9 +233,10 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   const bool can_start_early = !inspector.has_read_request && !inspector.uses_sequences &&
                                !inspector.reads_clock &&
                                std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
+  const bool locks_reads = LocksAllScannedRows(plan);
   return {.allows_early_successor = true,
-          .inserts_without_reads =
-              !inspector.has_search && !inspector.has_read_request && plan.triggers.calls.empty(),
+          .locks_reads_beside_sequences = locks_reads,
+          .inserts_without_reads = locks_reads && LacksSearch(plan),
           .can_start_early = can_start_early,
           .is_single_round = can_start_early && IsSingleRound(plan)};
 }

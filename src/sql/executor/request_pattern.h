@@ -15,8 +15,9 @@ struct PhysicalNode;
 struct RequestPattern {
   // It waits for all its locks, and does not use the session after its last request.
   bool allows_early_successor = false;
-  // With that: it searches no table, so only its catalog depends on its snapshot. It may draw
-  // values from sequences.
+  // With that: LocksAllReads() would hold if it did not use sequences.
+  bool locks_reads_beside_sequences = false;
+  // Also, it searches no table, so only its catalog depends on its snapshot.
   bool inserts_without_reads = false;
   // With `allows_early_successor`: every request acquires locks, and it does not use the session.
   bool can_start_early = false;
@@ -24,6 +25,8 @@ struct RequestPattern {
   bool is_single_round = false;
   // Unlike the others: it only reads tables, and does not use the session, so it can be repeated.
   bool is_pure_read = false;
+  // Likewise: it uses neither a table nor the session, as a query over unnest() does.
+  bool is_pure_computation = false;
 };
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);
@@ -31,6 +34,9 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan);
 // Whether the plan is expected to read only rows that it locks, by their keys, and so to need no
 // current snapshot. Such a plan never uses the session. Data nodes check what it really reads.
 bool LocksAllReads(const ExecutablePlan& plan);
+
+// Whether the plan neither scans a table nor looks for a conflicting row, as INSERT ... VALUES.
+bool LacksSearch(const ExecutablePlan& plan);
 
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);

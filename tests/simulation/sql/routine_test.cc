@@ -83,6 +83,22 @@ constexpr std::string_view kRewriteFunction = R"(
     UPDATE accounts SET balance = old_balance WHERE id = account_id;
   END ')";
 
+// At READ COMMITTED, its loop makes a one-shot transaction of a call that has read without a lock.
+// It stores a wrong balance if its last statement misses a transfer that the loop has waited for.
+constexpr std::string_view kSweepFunction = R"(
+  CREATE FUNCTION sweep(last_id int, account_id int) RETURNS void LANGUAGE plpgsql AS '
+  DECLARE item record; BEGIN
+    PERFORM FROM batches WHERE id = last_id;
+    FOR item IN SELECT n FROM generate_series(0, last_id) n LOOP
+      UPDATE accounts SET balance = balance + 1 WHERE id = item.n;
+      UPDATE accounts SET balance = balance - 1 WHERE id = item.n;
+    END LOOP;
+    IF account_id <= last_id THEN
+      SELECT coalesce(sum(amount), 0) AS total INTO item FROM entries WHERE account = account_id;
+      UPDATE accounts SET balance = item.total WHERE id = account_id;
+    END IF;
+  END ')";
+
 std::string MakeTriggerDefinition(std::string_view timing) {
   return fmt::format(
       "CREATE TRIGGER count_entry {} INSERT ON entries FOR EACH ROW EXECUTE FUNCTION count_entry()",
@@ -106,12 +122,14 @@ class RoutineWorkload {
  public:
   RoutineWorkload(SqlCluster& cluster, EventCounts& counts)
       : cluster_(cluster), counts_(counts), clients_(cluster, counts) {
-    const std::string schema = fmt::format("{};{};{};{};{}", kTables, kCountFunction, kPostFunction,
-                                           kTransferFunction, MakeTriggerDefinition("AFTER"));
+    const std::string schema =
+        fmt::format("{};{};{};{};{};{}", kTables, kCountFunction, kPostFunction, kTransferFunction,
+                    kSweepFunction, MakeTriggerDefinition("AFTER"));
     EXPECT_THAT(cluster.LogIn()->RunQuery(schema), testing::EndsWith("CREATE TRIGGER;Z;"));
     for (int count = 0; count < 4; ++count) AddClient(100, &RoutineWorkload::RunTransfer);
     AddClient(100, &RoutineWorkload::RunRecomputation);
     AddClient(100, &RoutineWorkload::RunBatchLock);
+    for (int count = 0; count < 2; ++count) AddClient(400, &RoutineWorkload::RunSweep);
     AddClient(400, &RoutineWorkload::RunAudit);
     AddClient(600, &RoutineWorkload::RunMigration);
   }
@@ -199,6 +217,14 @@ class RoutineWorkload {
                     ChooseEntrySource(), id)};
     co_return HasSucceeded(
         co_await RunTransaction(connection, "recomputation", ChooseLevel(), std::move(texts)));
+  }
+
+  // Some loops end with an account that does not exist.
+  Task<bool> RunSweep(WireConnection& connection) {
+    Texts texts = {fmt::format("SELECT sweep({}, {})", random_.GenerateBetween(2, kAccountCount),
+                               random_.GenerateBelow(kAccountCount))};
+    co_return HasSucceeded(
+        co_await RunTransaction(connection, "sweep", kLevels[0], std::move(texts)));
   }
 
   // If it committed after an outdated read, it would undo a transfer.

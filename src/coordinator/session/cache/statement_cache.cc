@@ -215,7 +215,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   if (planned->routine_use == sql::RoutineUse::kNone)
     planned->request_pattern = sql::GetRequestPattern(*planned->plan);
   // A session acts on these properties before StartQuery(), so no other plan may take over there.
-  if (planned->locks_all_reads || planned->request_pattern.can_start_early)
+  if (planned->locks_all_reads || planned->KeepsOneShot() ||
+      planned->request_pattern.can_start_early)
     planned->row_counts.clear();
   if (const int64_t size = scope.GetAllocatedSize(); size >= PlanMemory::kMinSize) {
     planned->memory = std::make_unique<PlanMemory>(size, scope.ReleaseCharge(),

@@ -87,6 +87,10 @@ struct PlannedStatement {
     return !catalog.owner_before(current_catalog) && !current_catalog.owner_before(catalog) &&
            access == current_access && cluster_version == GetActiveClusterVersion();
   }
+  // Whether it needs no snapshot of its own in a one-shot READ COMMITTED transaction.
+  bool KeepsOneShot() const {
+    return (locks_all_reads || request_pattern.locks_reads_beside_sequences) && !has_ordered_locks;
+  }
 
   // Compared by identity. It is weak so that cached plans do not keep old catalogs allocated.
   std::weak_ptr<const sql::Catalog> catalog;

@@ -18,9 +18,12 @@ using Tables = std::vector<sql::ScannedTable>;
 // Whether a session that has acted on the properties of `generic` may run `variant`.
 bool CanReplace(const PlannedStatement& variant, const PlannedStatement& generic) {
   const auto list_promises = [](const PlannedStatement& plan) {
-    return std::array{plan.locks_all_reads, plan.request_pattern.allows_early_successor,
-                      plan.request_pattern.can_start_early, plan.request_pattern.is_single_round,
-                      plan.request_pattern.is_pure_read};
+    return std::array{plan.locks_all_reads,
+                      plan.request_pattern.allows_early_successor,
+                      plan.request_pattern.can_start_early,
+                      plan.request_pattern.is_single_round,
+                      plan.request_pattern.is_pure_read,
+                      plan.KeepsOneShot()};
   };
   const auto list_properties = [](const PlannedStatement& plan) {
     return std::tuple(plan.acquires_locks, plan.has_ordered_locks, plan.has_non_waiting_lock,

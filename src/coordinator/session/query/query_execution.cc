@@ -372,6 +372,12 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
   co_return co_await CreateAndStorePlan(session, statement, inputs);
 }
 
+bool IsRoutineComputation(const SessionState& session, const PlannedStatement& plan) {
+  return plan.request_pattern.is_pure_computation && session.routine_frame != nullptr &&
+         plan.view_ids.empty() && plan.domain_ids.empty() && plan.function_grant_ids.empty() &&
+         plan.expanded_routine_ids.empty();
+}
+
 bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan) {
   // No table lock tells the loop that a view's result type is about to change.
   return (plan.locks_all_reads || plan.request_pattern.inserts_without_reads) &&
@@ -457,7 +463,14 @@ Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared) {
 Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) {
   if (!session.block.HasUnconfirmedSnapshot()) co_return false;
   const Status status = co_await RefreshPlan(session, prepared);
-  co_return !status.IsOk() || !prepared.plan->locks_all_reads;
+  if (!status.IsOk()) co_return true;
+  const PlannedStatement& plan = *prepared.plan;
+  if (plan.locks_all_reads) co_return false;
+  if (!session.block.IsOneShot()) co_return true;
+  if (IsRoutineComputation(session, plan)) co_return false;
+  // A retry leaves a gap in a sequence. That is the lesser cost once locks are held.
+  co_return !plan.request_pattern.inserts_without_reads ||
+      session.block.GetTransaction().ListParticipants().empty();
 }
 
 Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared) {

@@ -80,6 +80,9 @@ Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared);
 
 // Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
 Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
+// Whether a routine runs `plan`, and it depends on its snapshot no more than the routine's own
+// expressions do.
+bool IsRoutineComputation(const SessionState& session, const PlannedStatement& plan);
 // Whether `plan` can start in a READ COMMITTED transaction without first taking a snapshot.
 bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan);
 // Checks the inferred types and parses `portal.enum_inputs`, under the catalog of the execution,

@@ -318,6 +318,10 @@ Task<Result<bool>> RoutineFrame::StartStatement(std::shared_ptr<ParsedStatement>
     if (portals_.empty()) status = co_await AddPortal(get_statement(), request);
     if (has_new_catalog(status) && update_inputs()) continue;
     CO_RETURN_IF_ERROR(status);
+    if (const PlannedStatement* plan = portals_.front().prepared->plan.get();
+        plan != nullptr && plan->request_pattern.can_start_early &&
+        enclosing_accesses_.GetAccesses().empty() && CanUseCachedSnapshot(session_, *plan))
+      block_.TryResumeOneShot();
     CO_ASSIGN_OR_RETURN(const bool may_defer, co_await AwaitEarlierWrites(request));
     const bool is_query =
         portals_.front().prepared->statement->GetNode().GetIf<ast::Query>() != nullptr;

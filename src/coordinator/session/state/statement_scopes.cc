@@ -65,6 +65,12 @@ bool TransactionBlock::CanUseCachedSnapshot(const TableAccessSet& accesses) cons
          transaction_->CanAccessTables(accesses);
 }
 
+void TransactionBlock::TryResumeOneShot() {
+  if (transaction_->ShouldResumeOneShot() && !HasSavepoints() && !is_commit_requested_ &&
+      !has_run_ddl_ && test_is_one_shot_())
+    MarkOneShot();
+}
+
 std::unique_ptr<RestartableStatement> TransactionBlock::StartRestartableStatement() {
   CHECK(UsesStatementSnapshots());
   return transaction_->StartRestartableStatement();

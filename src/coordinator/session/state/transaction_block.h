@@ -243,6 +243,9 @@ class TransactionBlock {
   bool HasOutdatedCatalog() const;
   // Whether a query that locks all that it reads can start although the snapshot has expired.
   bool CanUseCachedSnapshot(const TableAccessSet& accesses) const;
+  // Precedes such a query. Makes the transaction one-shot again if it can still be retried, and
+  // Transaction::ShouldResumeOneShot(). Requires: CanUseCachedSnapshot().
+  void TryResumeOneShot();
   // Precedes the first execution of a statement that acquires locks.
   std::unique_ptr<RestartableStatement> StartRestartableStatement();
   // Calls `execute` until its result counts. `prepare_restart` may be null.

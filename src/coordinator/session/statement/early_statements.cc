@@ -9,8 +9,7 @@ bool CanOverlap(const SessionState& session, const PreparedStatement& prepared) 
   if (prepared.statement->GetNode().GetIf<sql::ast::Query>() == nullptr) return false;
   const PlannedStatement& plan = *prepared.plan;
   // A statement with its own snapshot may run again, before any later one.
-  if (session.block.IsReadCommitted() &&
-      (!session.block.IsOneShot() || !plan.locks_all_reads || plan.has_ordered_locks))
+  if (session.block.IsReadCommitted() && (!session.block.IsOneShot() || !plan.KeepsOneShot()))
     return false;
   return plan.request_pattern.allows_early_successor;
 }

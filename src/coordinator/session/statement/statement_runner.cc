@@ -86,8 +86,9 @@ Task<Status> ChooseReadCommittedSnapshot(SessionState& session, Portal& portal,
     CO_RETURN_IF_ERROR(co_await block.TakeSnapshot(prepared.plan->locks_all_reads));
   // An error counts only under a current catalog, and recurs there.
   if (!portal.bind_visibility && (co_await RefreshPlan(session, prepared)).IsOk()) {
-    if (block.IsOneShot() && prepared.plan->locks_all_reads && !prepared.plan->has_ordered_locks &&
-        !has_row_limit)
+    const PlannedStatement& plan = *prepared.plan;
+    if (block.IsOneShot() &&
+        ((plan.KeepsOneShot() && !has_row_limit) || IsRoutineComputation(session, plan)))
       co_return Status();
     if (portal.enum_inputs.empty() && CanUseCachedSnapshot(session, *prepared.plan))
       co_return Status();
