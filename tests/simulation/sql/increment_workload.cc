@@ -56,7 +56,8 @@ constexpr std::array kSchemaChanges = {
     "ALTER TABLE wallets ALTER posting_count TYPE bigint",
     "ALTER TABLE wallets DROP COLUMN IF EXISTS note",
     "ALTER TABLE wallets ALTER posting_count TYPE int",
-    "ALTER TABLE wallets REPLICA IDENTITY FULL"};
+    "ALTER TABLE wallets REPLICA IDENTITY FULL",
+    "GRANT UPDATE (cents) ON wallets TO PUBLIC"};
 
 }  // namespace
 
