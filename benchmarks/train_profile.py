@@ -24,6 +24,32 @@ RUNS = {
     "payments": [("prepared", "require", 6)],
     "tpcc": [("prepared", "require", 6)],
 }
+# The options of each run of `snapshard bench wallet`.
+WALLET_RUNS = [
+    "--duration 12",
+    "--duration 3 --pipeline",
+    "--duration 3 --pipeline --isolation read-committed --fee-accounts 1",
+    "--duration 3 --isolation read-committed",
+]
+INCREMENT_RUN = "--duration 4 --isolation read-committed --fee-accounts 1"
+
+
+def run_wallet(binary: Path, server: Server, options: str) -> None:
+    # The load generator's workers write no profile, so its code would count as rare.
+    run_command(
+        "env", f"LLVM_PROFILE_FILE={os.devnull}", binary, "bench", "wallet", "--quiet",
+        "--url", " ".join(server.with_sslmode("require").urls), "--accounts", ACCOUNT_COUNT,
+        "--connections", 256, "--warmup", 0, *options.split(),
+    )  # fmt: skip
+
+
+def run_wallet_variants(binary: Path, server: Server) -> None:
+    run_wallet(binary, server, "--load --duration 0")
+    for options in WALLET_RUNS:
+        run_wallet(binary, server, options)
+    run_sql(server.urls[0], "ALTER TABLE accounts ALTER COLUMN balance SET (reservable = true)")
+    run_wallet(binary, server, INCREMENT_RUN)
+    run_sql(server.urls[0], "DROP TABLE ledger_entries, holds, accounts")
 
 
 def run_scenario(server: Server, name: str) -> None:
@@ -47,6 +73,7 @@ def main() -> None:
         os.environ["LLVM_PROFILE_FILE"] = f"{directory}/%p.profraw"
         topology = ["--groups", 4, "--coordinators", 2, "--event-loops", 2]
         with start_snapshard(arguments.binary, "--port", arguments.port, *topology) as server:
+            run_wallet_variants(arguments.binary, server)
             for name in RUNS:
                 run_scenario(server, name)
             triggers = BENCHMARK_DIRECTORY / "row_triggers.sql"
@@ -59,6 +86,11 @@ def main() -> None:
             run_sql(server.urls[0], "ALTER DATABASE snapshard SET min_parallel_table_rows = 10000")
             report_options = ["--accounts", "20000", "--file", str(reports)]
             run_command(sys.executable, script, *server.urls, *report_options)
+        run_command(
+            sys.executable, BENCHMARK_DIRECTORY / "payment_applications.py", arguments.binary,
+            "--port", arguments.port, "--rounds", 1, "--clients", 64, "--duration", 5,
+            "--serial-duration", 1,
+        )  # fmt: skip
         raw_files = Path(directory).iterdir()
         run_command("llvm-profdata-19", "merge", "--sparse", "-o", arguments.output, *raw_files)
 
