@@ -10,6 +10,19 @@ namespace {
 constexpr int64_t kMemorySizePerBodyByte = 100;
 constexpr size_t kEntryOverhead = 256;  // In bytes of a body.
 
+// Such a call must not see the writes of the earlier one, and only a query gives it an older read
+// view. `has_volatile_call` is set once a volatile routine has been called.
+bool CallsStableRoutineAfterVolatile(const sql::Expression& node, bool& has_volatile_call) {
+  if (!node.Has(sql::Expression::kAsync)) return false;
+  for (const sql::ExpressionPtr& argument : node.arguments) {
+    if (CallsStableRoutineAfterVolatile(*argument, has_volatile_call)) return true;
+  }
+  if (!sql::IsRoutineCall(node)) return false;
+  if (node.function.definition->volatility != sql::Volatility::kVolatile) return has_volatile_call;
+  has_volatile_call = true;
+  return false;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<CompiledRoutine>> CompiledRoutine::Create(
@@ -70,8 +83,10 @@ const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
       {.catalog = *catalog, .access = access, .parameter_types = inputs.types, .variables = &names},
       &domain_ids);
   std::vector<ObjectId> grant_ids;
+  bool has_volatile_call = false;
   sql::ExpressionPtr expression =
       result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result) &&
+              !CallsStableRoutineAfterVolatile(**result, has_volatile_call) &&
               sql::CheckCallPrivileges(*catalog, access, *result, grant_ids).IsOk()
           ? sql::FoldConstants(*result)
           : nullptr;
