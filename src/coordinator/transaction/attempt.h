@@ -67,6 +67,7 @@ struct Participant {
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
   bool has_failed_in_one_chain = false;   // A request has failed with at most one predecessor.
   bool has_contended_increments = false;  // As in data_protocol::Response, at any time so far.
+  bool has_met_other_holder = false;      // A request has waited, or has found a newer version.
 
   bool IsPrepareRequested() const { return vote_state != VoteState::kNone; }
   bool HasFinishedFragments() const { return vote_state >= VoteState::kFragmentsFinished; }
@@ -138,6 +139,8 @@ struct Attempt {
   TransactionId age = kInvalidTransactionId;
   RetryPlan plan;
   AttemptMode mode = AttemptMode::kInteractive;  // That of `plan`, once it is marked one-shot.
+  bool was_marked_one_shot = false;              // Also if it runs with statement snapshots.
+  bool may_have_increments = false;              // A request has had `accepts_increments`.
   bool is_id_exposed = false;                    // As in Transaction::ExposeId().
   ScopeStack scopes;
   KeyAccessSet key_accesses;

@@ -430,11 +430,14 @@ void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
 
 void PassContendedLocksOn(Attempt& attempt) {
   if (attempt.mode == AttemptMode::kKeepLocks) return;
+  // Its statements have run no trial. The prepare of an increment can still wait for other rows.
+  const bool has_statement_locks = attempt.was_marked_one_shot &&
+                                   attempt.scopes.UsesStatementSnapshots() &&
+                                   !attempt.may_have_increments;
   for (Participant& participant : attempt.participants) {
-    if (participant.policy == ContentionPolicy::kUndecided ||
-        participant.lock_release != LockRelease::kAtDecision) {
-      continue;
-    }
+    const bool is_contended = participant.policy != ContentionPolicy::kUndecided ||
+                              (has_statement_locks && participant.has_met_other_holder);
+    if (!is_contended || participant.lock_release != LockRelease::kAtDecision) continue;
     participant.lock_release = LockRelease::kAtPrepare;
     SendProceed(attempt, participant);
   }

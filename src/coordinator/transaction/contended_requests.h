@@ -61,7 +61,7 @@ void RevokeClaims(Attempt& attempt, WaitContext& context);
 void HandlePredecessorAbort(Attempt& attempt, WaitContext& context);
 
 // Lets every group on which the attempt has met contention pass its locks on.
-// Requires: all its requests have succeeded.
+// Requires: all its requests have succeeded, and its commit follows.
 void PassContendedLocksOn(Attempt& attempt);
 
 }  // namespace snapshard::coordinator

@@ -103,6 +103,7 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
 
 void DistributedTransaction::MarkOneShot() {
   attempt_.mode = attempt_.plan.mode;
+  attempt_.was_marked_one_shot = true;
   if (attempt_.mode == AttemptMode::kInteractive) return;
   if (IsSnapshotExpired())
     attempt_.scopes.Start(cluster_.proxy.ShareCachedSnapshot(), /*is_provisional=*/true);

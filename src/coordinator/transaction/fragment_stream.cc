@@ -142,6 +142,7 @@ void FragmentStream::SendRequest() {
       request_.has_increment_plan && !request_.is_final && request_.read_command_offset == 0 &&
       attempt_.scopes.GetIsolation() == Isolation::kReadCommitted &&
       (execute.is_read_committed || (execute.is_snapshot_provisional && !execute.locks_first));
+  attempt_.may_have_increments |= execute.accepts_increments;
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
@@ -232,6 +233,8 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   attempt_.is_urgent |= response.has_lock_queue && !attempt_.scopes.IsOneShot();
   if (response.has_contended_increments)
     attempt_.FindParticipant(GetClient())->has_contended_increments = true;
+  if (is_locking_ && (response.lock_wait_us > 0 || response.snapshot_use.required_version > 0))
+    attempt_.FindParticipant(GetClient())->has_met_other_holder = true;
   attempt_.RequestPolling(GetClient().GetLoop());
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();

@@ -191,7 +191,10 @@ StatementCall TransactionGenerator::GenerateCall(const BucketMap& map) {
   const auto get_group = [&](int64_t key) {
     return map.GetGroup(sql::GetBucket(sql::Value::FromInteger(key)));
   };
-  const auto is_local = [&](int64_t key) { return get_group(key) == get_group(call.routing_key); };
+  const bool uses_any_group = random_.IsOneIn(8);
+  const auto is_local = [&](int64_t key) {
+    return uses_any_group || get_group(key) == get_group(call.routing_key);
+  };
   if (random_.IsOneIn(2)) call.statements.push_back(GenerateLocalRead(is_local));
   call.statements.push_back(
       random_.IsOneIn(4)

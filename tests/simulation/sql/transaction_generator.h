@@ -21,7 +21,8 @@ class TransactionGenerator {
   Statements GenerateTransfer();
   // Locks its accounts in the order of their IDs, and is never whole at READ COMMITTED.
   Statements GenerateOrderedPayment();
-  // Its rows are on one group under `map`, unless a table has a global index or a foreign key.
+  // Most have their rows on one group under `map`, unless a table has a global index or a foreign
+  // key.
   StatementCall GenerateCall(const BucketMap& map);
   Statements GenerateReport();
   // Reads every table, and through every key.
