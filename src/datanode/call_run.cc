@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxFragmentCount = 1024;
 constexpr size_t kMaxResultSize = size_t{1} << 20;  // Of all its fragments, in bytes.
 constexpr size_t kMaxWriteCount = 4096;
+// It includes the decoding of the catalog, which a declined call may leave unfinished.
+constexpr Duration kMaxRunTime = std::chrono::milliseconds(50);
 
 class CallRun final : public CallAccess {
  public:
@@ -22,13 +24,21 @@ class CallRun final : public CallAccess {
   GroupId GetGroup() const override { return request_.GetGroup(); }
   CommandId StartCommand() override { return ++last_command_id_; }
 
-  void StartQuery(bool acquires_locks) override { validates_reads_ |= acquires_locks; }
+  void StartQuery(bool acquires_locks) override {
+    validates_reads_ |= acquires_locks;
+    query_start_write_count_ = request_.GetTransaction()->writes.GetWriteCount();
+  }
 
-  Task<Status> FinishQuery() override {
+  Task<Result<bool>> FinishQuery(bool may_restart) override {
     const std::vector<KeyAccess> reads = std::exchange(unlocked_reads_, {});
-    if (reads.empty()) co_return Status();
+    if (reads.empty()) co_return true;
     CO_RETURN_IF_ERROR(co_await LockRequester(request_).WaitForPredecessors());
-    co_return ValidateReads(reads);
+    CO_RETURN_IF_ERROR(CheckStoreIsVisible());
+    if (!MayMissVersion(reads)) co_return true;
+    if (!may_restart || !request_.GetGroupSnapshot().AdvanceToKnownCommits())
+      co_return MakeOutdatedCallError();
+    request_.GetTransaction()->writes.Truncate(query_start_write_count_);
+    co_return false;
   }
 
   Task<Result<std::vector<ResultChunk>>> RunFragment(const Fragment& fragment,
@@ -97,24 +107,29 @@ class CallRun final : public CallAccess {
     }
   }
 
-  // Succeeds only if a snapshot that is taken now would give `reads` the same results.
-  Status ValidateReads(std::span<const KeyAccess> reads) const {
+  bool IsVisible(TransactionId id) const {
+    return request_.GetGroupSnapshot().GetStatus(id) == WriterStatus::kFinished;
+  }
+
+  // Fails if the row store can have versions that the snapshot does not see.
+  Status CheckStoreIsVisible() const {
     const SnapshotVersion version = request_.GetMessage().snapshot.version;
-    const auto is_visible = [&](TransactionId id) {
-      return request_.GetGroupSnapshot().GetStatus(id) == WriterStatus::kFinished;
-    };
-    // In these two cases the store can have versions that the snapshot does not see.
     if (request_.GetContext().state.IsBelowHorizon(version)) return MakeOutdatedCallError();
     if (!std::ranges::all_of(transactions_.GetWriters().ListStoredIds(
                                  version, 0, std::numeric_limits<TransactionId>::max()),
-                             is_visible))
+                             std::bind_front(&CallRun::IsVisible, this)))
       return MakeDeclinedCallError("a bulk load writes to its group");
-    for (const KeyAccess& read : reads) {
-      const KeyRange range{read.begin, read.IsRange() ? read.end : read.begin + '\0'};
-      if (transactions_.GetOverlay().MayHaveInvisibleVersion(range, is_visible))
-        return MakeOutdatedCallError();
-    }
     return {};
+  }
+
+  // Whether a snapshot that is taken now could give `reads` other results.
+  // Requires: CheckStoreIsVisible() succeeds.
+  bool MayMissVersion(std::span<const KeyAccess> reads) const {
+    return std::ranges::any_of(reads, [&](const KeyAccess& read) {
+      const KeyRange range{read.begin, read.IsRange() ? read.end : read.begin + '\0'};
+      return transactions_.GetOverlay().MayHaveInvisibleVersion(
+          range, [this](TransactionId id) { return IsVisible(id); });
+    });
   }
 
   Request& request_;
@@ -123,6 +138,7 @@ class CallRun final : public CallAccess {
   // Until the first query that locks, a confirmed snapshot is recent enough.
   bool validates_reads_ = request_.GetMessage().is_snapshot_provisional;
   std::vector<KeyAccess> unlocked_reads_;  // Of the current query.
+  size_t query_start_write_count_ = 0;     // A query with nested ones has no reads of its own.
   std::string access_counts_;
   size_t fragment_count_ = 0;
   size_t result_size_ = 0;
@@ -153,6 +169,15 @@ Task<Result<ResultChunk>> RunCall(Request& request, std::string_view arguments) 
   // have been current.
   request.RequireVersion("", message.snapshot.version + 1);
   co_return result;
+}
+
+Task<Result<ResultChunk>> LimitCall(ComputationContext& context,
+                                    Task<Result<ResultChunk>> computation) {
+  static const Status kRunTimeError = MakeDeclinedCallError("it exceeds the limit of run time");
+  context.LimitRunTime(kMaxRunTime, kRunTimeError);
+  Result<ResultChunk> result = co_await computation;
+  if (!result.GetStatus().HasCode(sql_state::kOutOfMemory)) co_return result;
+  co_return MakeDeclinedCallError("it exceeds the query memory of the primary");
 }
 
 }  // namespace snapshard::datanode

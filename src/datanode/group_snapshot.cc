@@ -27,11 +27,29 @@ WriterStatus GroupSnapshot::GetStatus(TransactionId transaction_id) const {
   if (writers_ == nullptr || transaction_id < snapshot_.GetXmin()) {
     return snapshot_.IsVisible(transaction_id) ? WriterStatus::kFinished : WriterStatus::kInFlight;
   }
-  return writers_->GetStatus(transaction_id, snapshot_.GetVersion());
+  const WriterStatus status = writers_->GetStatus(transaction_id, snapshot_.GetVersion());
+  if (invisible_ids_ &&
+      (status == WriterStatus::kUnknown || invisible_ids_->contains(transaction_id)))
+    return WriterStatus::kInFlight;
+  return status;
+}
+
+bool GroupSnapshot::AdvanceToKnownCommits() {
+  if (writers_ == nullptr) return false;
+  const TransactionId xmax = std::max(snapshot_.GetXmax(), writers_->GetCommittedIdEnd());
+  snapshot_ =
+      Snapshot({.version = std::max(snapshot_.GetVersion(), writers_->GetLastCommitVersion()),
+                .xmax = xmax,
+                .xmin_offset = xmax - snapshot_.GetXmin()},
+               *this);
+  scan_snapshot_.reset();
+  invisible_ids_.emplace();
+  return true;
 }
 
 bool GroupSnapshot::IsInFlight(TransactionId transaction_id) const {
   const WriterStatus status = GetStatus(transaction_id);
+  if (status == WriterStatus::kInFlight && invisible_ids_) invisible_ids_->insert(transaction_id);
   if (status == WriterStatus::kInFlight && skipped_ids_ &&
       std::ranges::count(*skipped_ids_, transaction_id) == 0) {
     skipped_ids_->push_back(transaction_id);

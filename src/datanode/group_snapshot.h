@@ -43,6 +43,12 @@ class GroupSnapshot final : private InFlightLookup {
   // Records unknown IDs like a lookup.
   ScanSnapshot BuildScanSnapshot();
 
+  // Makes it see every commit that this primary knows, or returns false for a whole snapshot. A
+  // writer of unknown status then counts as in flight, and one that a lookup has skipped stays so
+  // until the next call. That is no list of the manager, so a read counts only if GetStatus() is
+  // afterwards kFinished for every version of its keys. Requires: no cursor is open.
+  bool AdvanceToKnownCommits();
+
   // Precedes the first lookup.
   void RecordSkippedWriters() { skipped_ids_.emplace(); }
   void ForgetSkippedWriters() { skipped_ids_.reset(); }
@@ -60,6 +66,8 @@ class GroupSnapshot final : private InFlightLookup {
   std::optional<ScanSnapshot> scan_snapshot_;  // Shared by the cursors of a request.
   mutable std::vector<TransactionId> unknown_ids_;
   mutable std::optional<std::vector<TransactionId>> skipped_ids_;  // Reset when they are too many.
+  // Set by AdvanceToKnownCommits(): the writers that lookups have skipped since.
+  mutable std::optional<HashSet<TransactionId>> invisible_ids_;
 };
 
 }  // namespace snapshard::datanode

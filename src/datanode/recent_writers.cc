@@ -89,6 +89,7 @@ void RecentWriters::RecordStatus(TransactionId transaction_id, SnapshotVersion v
 
 void RecentWriters::RecordCommit(TransactionId transaction_id, SnapshotVersion version) {
   last_commit_version_ = std::max(last_commit_version_, version);
+  committed_id_end_ = std::max(committed_id_end_, transaction_id + 1);
   Bounds* bounds = FindUndecided(transaction_id);
   if (bounds == nullptr) return;
   bounds->is_committed = true;

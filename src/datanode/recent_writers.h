@@ -50,6 +50,8 @@ class RecentWriters {
                                            TransactionId end) const;
   // The highest version of RecordCommit(), and at least 1.
   SnapshotVersion GetLastCommitVersion() const { return last_commit_version_; }
+  // It exceeds every ID of RecordCommit().
+  TransactionId GetCommittedIdEnd() const { return committed_id_end_; }
   // Returns a flag that is set before a further such writer's row reaches the store.
   std::shared_ptr<const std::atomic<bool>> WatchStoredIds();
 
@@ -119,6 +121,7 @@ class RecentWriters {
   SnapshotVersion start_version_ = kNever;
   SnapshotVersion manager_version_ = 0;
   SnapshotVersion last_commit_version_ = 1;
+  TransactionId committed_id_end_ = kFirstTransactionId;
 };
 
 }  // namespace snapshard::datanode

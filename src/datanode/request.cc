@@ -200,6 +200,7 @@ Task<> Request::Run() {
     if (fragment_ != nullptr && !(is_in_trial_ && transaction_->trial->IsStopped())) {
       // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
       Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
+      if (call_ != nullptr) computation = LimitCall(computations_, std::move(computation));
       result = co_await computation;
       co_await ResumeOnLoop();
     }

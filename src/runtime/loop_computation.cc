@@ -143,6 +143,7 @@ void LoopComputation::RunCheckpoint() {
   }
   if (!context_.interrupt_.IsOk()) Fail(context_.interrupt_);
   context_.run_time_ += duration;
+  if (context_.run_time_ > context_.max_run_time_) Fail(context_.run_time_error_);
   if (context_.loop_.GetComputationScheduler().ChargeTime(duration, context_.run_time_)) return;
   Enqueue();
   SuspendFiber();

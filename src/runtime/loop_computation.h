@@ -81,6 +81,11 @@ class ComputationContext {
   // Fails the current and later computations at their next checkpoints, until ClearInterrupt().
   void Interrupt(Status reason);
   void ClearInterrupt() { interrupt_ = {}; }
+  // Fails them with `error` at a checkpoint once they have run on the loop for `limit` in total.
+  void LimitRunTime(Duration limit, Status error) {
+    max_run_time_ = limit;
+    run_time_error_ = std::move(error);
+  }
   // Stops a computation that runs on a worker. Its task never finishes.
   void Abandon() { is_abandoned_ = true; }
 
@@ -120,6 +125,8 @@ class ComputationContext {
 
   EventLoop& loop_;
   Duration run_time_{};
+  Duration max_run_time_ = Duration::max();
+  Status run_time_error_;
   int64_t memory_size_ = 0;  // That finished computations have left allocated, as for a cursor.
   Status interrupt_;
   std::atomic<bool> is_abandoned_ = false;

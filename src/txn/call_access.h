@@ -35,9 +35,11 @@ class CallAccess {
   // Returns a command ID above that of the request and all earlier results.
   virtual CommandId StartCommand() = 0;
 
-  // These enclose the fragments of each query. Its result counts only if FinishQuery() succeeds.
+  // These enclose the fragments of each query. Its result counts only if FinishQuery() returns
+  // true. With `may_restart` it can instead undo the query's writes, advance the call's snapshot
+  // and return false, and the query then runs again.
   virtual void StartQuery(bool acquires_locks) = 0;
-  virtual Task<Status> FinishQuery() = 0;
+  virtual Task<Result<bool>> FinishQuery(bool may_restart) = 0;
   // Returns all chunks of `fragment`, the decoded `request.code`. It uses only the arguments, the
   // commands and `acquires_locks` of `request`.
   virtual Task<Result<std::vector<ResultChunk>>> RunFragment(const Fragment& fragment,

@@ -1,10 +1,11 @@
 """Models the reads of a delegated call at READ COMMITTED, in src/datanode/calls.md.
 
-The call has one snapshot. Its steps are `read`, an unlocked read of row b, and `lock`, which locks
-row a and reads its newest version. Each other transaction is a string of the rows that it uses:
-`a` locks and writes a, `k` only locks a, and `b` writes b. With `!` it passes its lock on at its
-prepare. Each step of a committed call must be explained by a prefix of the commit order, which has
-all commits from before the call, all earlier holders of its lock, and those of earlier steps.
+The call's steps are `read`, an unlocked read of row b, and `lock`, which locks row a and reads its
+newest version. An outdated read restarts, and then sees all decided transactions. Each other
+transaction is a string of the rows that it uses: `a` locks and writes a, `k` only locks a, and `b`
+writes b. With `!` it passes its lock on at its prepare. Each step of a committed call must be
+explained by a prefix of the commit order, which has all commits from before the call, all earlier
+holders of its lock, and those of earlier steps.
 """
 
 from collections import deque
@@ -18,6 +19,7 @@ class Rule(Enum):
     PROVISIONAL_READ_IS_VALIDATED = auto()
     PREPARED_VERSIONS_COUNT = auto()
     VALIDATION_AWAITS_PREDECESSORS = auto()
+    SKIPPED_WRITER_STAYS_INVISIBLE = auto()
 
 
 class Phase(IntEnum):
@@ -32,12 +34,17 @@ class State(NamedTuple):
     phases: tuple[Phase, ...]
     commit_order: tuple[int, ...] = ()
     holders: tuple[int, ...] = ()  # Of row a, before the call.
-    # The lengths of `commit_order` in the call's snapshot, and at the call's arrival.
-    snapshot: int | None = None
-    arrival: int | None = None
+    snapshot: frozenset[int] | None = None  # The transactions that the call sees.
+    arrival: int | None = None  # The length of `commit_order` at the call's arrival.
+    has_restarted: bool = False
+    read_snapshots: tuple[frozenset[int], ...] = ()  # Of the finished reads.
     has_lock: bool = False
     is_reading: bool = False  # The current step has read b, and awaits its validation.
     step_count: int = 0
+
+
+def list_decided(state: State) -> set[int]:
+    return {other for other, phase in enumerate(state.phases) if phase == Phase.DECIDED}
 
 
 class Model:
@@ -52,7 +59,8 @@ class Model:
             yield from self.advance_other(state, other)
         length = len(state.commit_order)
         if state.snapshot is None:
-            yield state._replace(snapshot=length, arrival=None if self.is_provisional else length)
+            yield state._replace(snapshot=frozenset(state.commit_order),
+                                 arrival=None if self.is_provisional else length)
         elif state.arrival is None:
             yield state._replace(arrival=length)
         elif state.step_count < len(self.steps):
@@ -88,7 +96,10 @@ class Model:
         elif not state.is_reading:
             yield state._replace(is_reading=True)
         elif not self.is_validated(state) or self.is_read_valid(state):
-            yield finished
+            yield finished._replace(read_snapshots=(*state.read_snapshots, state.snapshot))
+        else:
+            yield state._replace(snapshot=state.snapshot | list_decided(state), has_restarted=True,
+                                 is_reading=False)
 
     def is_validated(self, state: State) -> bool:
         if state.has_lock:
@@ -100,8 +111,10 @@ class Model:
                 and any(state.phases[holder] != Phase.DECIDED for holder in state.holders)):
             return False
         min_phase = Phase.PREPARED if Rule.PREPARED_VERSIONS_COUNT in self.rules else Phase.DECIDED
-        return all(other in state.commit_order[:state.snapshot]
-                   for other, rows in enumerate(self.others)
+        visible = state.snapshot
+        if state.has_restarted and Rule.SKIPPED_WRITER_STAYS_INVISIBLE not in self.rules:
+            visible |= list_decided(state)
+        return all(other in visible for other, rows in enumerate(self.others)
                    if "b" in rows and state.phases[other] >= min_phase)
 
     def is_explained(self, state: State) -> bool:
@@ -109,10 +122,15 @@ class Model:
         order = state.commit_order
         assert state.arrival is not None
         length = state.arrival
+        writers = {other for other, rows in enumerate(self.others) if "b" in rows}
+        read_snapshots = iter(state.read_snapshots)
         for step in self.steps:
             if step == "lock":
                 length = max([length, *(order.index(holder) + 1 for holder in state.holders)])
-            elif any("b" in self.others[other] for other in order[state.snapshot:length]):
+                continue
+            seen_writers = writers & next(read_snapshots)
+            length = max([length, *(order.index(other) + 1 for other in seen_writers)])
+            if writers.intersection(order[:length]) != seen_writers:
                 return False
         return True
 

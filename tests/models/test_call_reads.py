@@ -9,6 +9,7 @@ COUNTEREXAMPLES = {
     Rule.PROVISIONAL_READ_IS_VALIDATED: ("read lock", "b", True),
     Rule.PREPARED_VERSIONS_COUNT: ("lock read", "b a", False),
     Rule.VALIDATION_AWAITS_PREDECESSORS: ("lock read", "a! b", False),
+    Rule.SKIPPED_WRITER_STAYS_INVISIBLE: ("lock read", "ab!", False),
 }
 
 

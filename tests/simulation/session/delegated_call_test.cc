@@ -1,8 +1,10 @@
 // Functions that run on a data node. tests/models/call_reads.py models the rule for their reads.
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "common/metrics.h"
+#include "common/query_memory.h"
 #include "simulation/session/contention_fixture.h"
 
 namespace snapshard::simulation {
@@ -158,6 +160,57 @@ TEST_F(DelegatedCallTest, UnlockedReadAwaitsThePredecessors) {
   EXPECT_EQ(client_->AwaitReplies(), "-1;SELECT 1;Z;");
 }
 
+TEST_F(DelegatedCallTest, OutdatedQueryRestartsOnThePrimaryAndWritesOnce) {
+  DefineFunction(
+      "INSERT INTO entries SELECT account, -result, count(*) FROM entries WHERE account_id = "
+      "account AND id > 0 HAVING change > 0;");
+  RunSuccessfully(*other_client_,
+                  "BEGIN; INSERT INTO entries VALUES (1, 1, 5), (1, 2, 5);" + FormatAddition(1, 0));
+  const uint64_t outdated_count = CountCalls("outdated");
+  const uint64_t delegated_count = CountCalls();
+  StartQuery(*client_, "SELECT f(1, 1)");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "101;SELECT 1;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT amount FROM entries WHERE id < 0"), "2;SELECT 1;Z;");
+  EXPECT_EQ(CountCalls("outdated"), outdated_count);
+  EXPECT_EQ(CountCalls(), delegated_count + 1);
+}
+
+// The first query reads no version of the holder, so only the second is outdated.
+TEST_F(DelegatedCallTest, QueryOfAStableFunctionDoesNotRestartAlone) {
+  RunSuccessfully(*client_, R"(
+    CREATE FUNCTION add_entries(account bigint) RETURNS bigint STABLE LANGUAGE plpgsql AS $$
+    DECLARE total bigint := (SELECT count(*) FROM entries WHERE account_id = account AND id = 1);
+    BEGIN
+      RETURN total + (SELECT count(*) FROM entries WHERE account_id = account AND id = 2);
+    END $$)");
+  DefineFunction("result := add_entries(account);");
+  RunSuccessfully(*other_client_,
+                  "BEGIN; INSERT INTO entries VALUES (1, 2, 5);" + FormatAddition(1, 0));
+  const uint64_t outdated_count = CountCalls("outdated");
+  StartQuery(*client_, "SELECT f(1, 0)");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "1;SELECT 1;Z;");
+  EXPECT_EQ(CountCalls("outdated"), outdated_count + 1);
+}
+
+// Each call counts the entries of all earlier ones, so a missed entry gives a duplicate number.
+TEST_F(DelegatedCallTest, QueuedCallsThatReadEachOthersWritesAreNotRepeated) {
+  DefineFunction(
+      "INSERT INTO entries VALUES (account, result * change, (SELECT count(*) FROM entries WHERE "
+      "account_id = account AND id > 0)) ON CONFLICT DO NOTHING;");
+  RunSuccessfully(*client_, "ALTER ROLE ALL SET default_transaction_isolation = 'read committed'");
+  const uint64_t outdated_count = CountCalls("outdated");
+  const uint64_t delegated_count = CountCalls();
+  const Duration end_time = simulation_.GetTime() + 500ms;
+  const int call_count = RunTraffic(std::vector<std::string>(8, "SELECT f(1, 1)"),
+                                    [&] { return simulation_.GetTime() > end_time; });
+  EXPECT_EQ(client_->RunQuery("SELECT count(*) FROM entries WHERE amount = id - 101"),
+            fmt::format("{};SELECT 1;Z;", call_count));
+  EXPECT_GT(CountCalls(), delegated_count + call_count / 2);
+  EXPECT_EQ(CountCalls("outdated"), outdated_count);
+}
+
 TEST_F(DelegatedCallTest, ErrorFromAnAbortedPredecessorIsNotReported) {
   DefineFunction(std::string(kDeletion) + "IF result < 50 THEN RAISE no_data_found; END IF;");
   StartUndecidedHead(FormatAddition(1, -60));
@@ -236,6 +289,7 @@ TEST_F(DelegatedCallTest, CoordinatorRunsWhatTheDataNodeDeclines) {
       {"BEGIN result := 1 / 0; EXCEPTION WHEN division_by_zero THEN result := 6; END;", "6"},
       {"SELECT count(*) INTO result FROM pg_class WHERE relname = 'fees';", "1"},
       {"FOR n IN 1..20000 LOOP result := n; END LOOP;", "20000"},
+      {"FOR n IN 1..3000000 LOOP END LOOP;", "101"},
       {"INSERT INTO entries SELECT account, n, 0 FROM generate_series(1, 6000) n;", "101"},
   };
   for (const auto& test_case : kTestCases) {
@@ -250,6 +304,116 @@ TEST_F(DelegatedCallTest, CoordinatorRunsWhatTheDataNodeDeclines) {
     EXPECT_EQ(client_->GetNoticeCount(), notice_count + test_case.notice_count);
     EXPECT_EQ(ReadBalances(), "101;100;SELECT 2;Z;");
   }
+}
+
+TEST_F(DelegatedCallTest, PrimaryResolvesNamesWithTheCallersSearchPath) {
+  RunSuccessfully(*client_, R"(
+    CREATE SCHEMA tenant;
+    CREATE FUNCTION public.get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    CREATE FUNCTION tenant.get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END')");
+  for (const char* setting : {"ALTER FUNCTION f SECURITY DEFINER SET search_path = tenant, public",
+                              "SET search_path = tenant, public"}) {
+    SCOPED_TRACE(setting);
+    RunSuccessfully(*client_, FormatFunction(std::string(kSum) + "result := get_fee();"));
+    RunSuccessfully(*client_, setting);
+    WarmUp();
+    const uint64_t delegated_count = CountCalls();
+    EXPECT_EQ(client_->RunQuery("SELECT f(1, 0)"), "2;SELECT 1;Z;");
+    EXPECT_EQ(CountCalls(), delegated_count + 1);
+  }
+}
+
+// A coordinator can have more query memory than the primary.
+TEST_F(DelegatedCallTest, PrimaryDeclinesACallThatExceedsItsQueryMemory) {
+  DefineFunction(std::string(kSum) +
+                 "IF change > 0 THEN SELECT cardinality(array_agg(repeat('x', 1000 + n % 2))) "
+                 "INTO result FROM generate_series(1, 20000) n; END IF;");
+  const uint64_t declined_count = CountCalls("declined");
+  const absl::Cleanup remove_limit = [] { SetQueryMemoryLimit(INT64_MAX); };
+  SetQueryMemoryLimit(int64_t{8} << 20);
+  data_message_observer_ = [&](const ObservedMessage&) {
+    if (CountCalls("declined") > declined_count) SetQueryMemoryLimit(INT64_MAX);
+  };
+  EXPECT_EQ(client_->RunQuery("SELECT f(1, 1)"), "20000;SELECT 1;Z;");
+}
+
+TEST_F(DelegatedCallTest, StableCallDoesNotSeeAVolatileCallOfTheSameExpression) {
+  RunSuccessfully(*client_, R"(
+    CREATE FUNCTION get_balance(bigint) RETURNS bigint STABLE LANGUAGE plpgsql AS
+      'BEGIN RETURN (SELECT balance FROM accounts WHERE id = $1); END';
+    CREATE FUNCTION credit(bigint) RETURNS bigint LANGUAGE plpgsql AS
+      'BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = $1; RETURN $1; END')");
+  DefineFunction(std::string(kSum) +
+                 "IF change > 0 THEN result := get_balance(credit(account)); END IF;");
+  EXPECT_EQ(client_->RunQuery("SELECT f(1, 1)"), "101;SELECT 1;Z;");
+  RunSuccessfully(*client_, "SET default_transaction_isolation = 'repeatable read'");
+  EXPECT_EQ(client_->RunQuery("SELECT f(1, 1)"), "107;SELECT 1;Z;");
+}
+
+// The call reads without a lock, so each of its queries has its own snapshot.
+class CallAcrossGroupsTest : public DelegatedCallTest {
+ protected:
+  // `other_client_` finishes `query` behind a holder of account 1, and cannot reach the manager.
+  // Then `client_` calls a function on that account.
+  void StartCallBehind(std::string_view query) {
+    DefineFunction(kDeletion);
+    RunSuccessfully(*client_, "INSERT INTO entries VALUES (1, 41, 0)");
+    RunSuccessfully(*other_client_, "SET default_transaction_isolation = 'read committed'");
+    StartUndecidedHead(query);
+    chained_response_count_ = 0;
+    StartQuery(*client_, "SELECT f(1, 1)");
+  }
+
+  void DefineTransfer() {
+    RunSuccessfully(*client_, R"(
+      CREATE FUNCTION transfer() RETURNS bigint LANGUAGE plpgsql AS $$
+      DECLARE amount bigint := (SELECT 60 + count(*) FROM entries WHERE account_id = 2);
+      BEGIN
+        UPDATE accounts SET balance = balance + amount WHERE id = 2;
+        UPDATE accounts SET balance = balance - amount WHERE id = 1;
+        RETURN amount;
+      END $$)");
+  }
+};
+
+TEST_F(CallAcrossGroupsTest, PassesItsLocksOnWhenItReturns) {
+  DefineTransfer();
+  StartCallBehind("SELECT transfer()");
+  EXPECT_EQ(chained_response_count_, 1);
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(other_client_->AwaitReplies(), "60;SELECT 1;Z;");
+  EXPECT_EQ(client_->AwaitReplies(), "41;SELECT 1;Z;");
+  EXPECT_EQ(ReadBalances(), "41;160;SELECT 2;Z;");
+}
+
+TEST_F(CallAcrossGroupsTest, SuccessorRunsAgainAfterItsAbort) {
+  DefineTransfer();
+  StartCallBehind("SELECT transfer()");
+  ASSERT_EQ(chained_response_count_, 1);
+  head_coordinator_.Kill();
+  simulation_.HealNetwork();
+  CHECK_OK(head_coordinator_.Start());
+  EXPECT_EQ(client_->AwaitReplies(), "101;SELECT 1;Z;");
+  EXPECT_EQ(ReadBalances(), "101;100;SELECT 2;Z;");
+}
+
+// The prepare of that increment could wait for a transaction that depends on the successor.
+TEST_F(CallAcrossGroupsTest, KeepsItsLocksIfItHasAnIncrement) {
+  RunSuccessfully(*client_, R"(
+    CREATE TABLE totals (id bigint PRIMARY KEY, total bigint);
+    ALTER TABLE totals ALTER COLUMN total SET (reservable = true);
+    INSERT INTO totals VALUES (2, 0);
+    CREATE FUNCTION withdraw() RETURNS void LANGUAGE plpgsql AS $$
+    DECLARE amount bigint := (SELECT 60 + count(*) FROM entries WHERE account_id = 2);
+    BEGIN
+      UPDATE totals SET total = total + amount WHERE id = 2;
+      UPDATE accounts SET balance = balance - amount WHERE id = 1;
+    END $$)");
+  StartCallBehind("SELECT withdraw()");
+  EXPECT_EQ(chained_response_count_, 0);
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "41;SELECT 1;Z;");
 }
 
 TEST_F(DelegatedCallTest, OnlyASoleCallAtReadCommittedIsDelegated) {

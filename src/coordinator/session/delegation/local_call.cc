@@ -21,6 +21,8 @@ using sql::program::QueryResult;
 constexpr size_t kMaxDepth = 8;
 constexpr size_t kMaxStepCount = 10'000;  // Of the expressions, queries and rows of a call.
 constexpr int64_t kMaxPlanningCost = int64_t{8} << 20;  // Of one query. About 10 ms.
+// Afterwards the whole call is repeated.
+constexpr int kMaxQueryRestartCount = 2;
 
 // What the frames of one call share in place of a session.
 class LocalSession final : public sql::FunctionHost,
@@ -173,13 +175,18 @@ Task<Result<QueryResult>> LocalSession::RunQuery(CompiledRoutine& routine,
   if (!plan->is_delegable || plan->parameter_types.size() > request.inputs.values.size() ||
       (!is_volatile && (plan->acquires_locks || plan->command != sql::CommandKind::kSelect)))
     co_return MakeDeclinedCallError("a query needs the session");
-  QueryResult result =
-      CreateQueryResult(plan->result.get(), request, arguments_.memory_budget_bytes);
-  transaction_.StartQuery(plan->acquires_locks);
-  CO_RETURN_IF_ERROR(co_await ReadResult(*plan, request, result));
-  CO_RETURN_IF_ERROR(co_await transaction_.FinishQuery());
-  DescribePlan(*GetCatalog(), *plan, request, result);
-  co_return result;
+  for (int restart_count = 0;; ++restart_count) {
+    QueryResult result =
+        CreateQueryResult(plan->result.get(), request, arguments_.memory_budget_bytes);
+    transaction_.StartQuery(plan->acquires_locks);
+    CO_RETURN_IF_ERROR(co_await ReadResult(*plan, request, result));
+    // The queries of a stable routine share one snapshot.
+    const bool may_restart = is_volatile && restart_count < kMaxQueryRestartCount;
+    CO_ASSIGN_OR_RETURN(const bool is_valid, co_await transaction_.FinishQuery(may_restart));
+    if (!is_valid) continue;
+    DescribePlan(*GetCatalog(), *plan, request, result);
+    co_return result;
+  }
 }
 
 Task<Status> LocalSession::ReadResult(const PlannedStatement& plan, const QueryRequest& request,

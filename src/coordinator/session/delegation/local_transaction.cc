@@ -32,9 +32,11 @@ class LocalTransaction::Stream final : public ResultStream {
   size_t next_chunk_index_ = 0;
 };
 
-Task<Status> LocalTransaction::FinishQuery() {
+Task<Result<bool>> LocalTransaction::FinishQuery(bool may_restart) {
   CO_RETURN_IF_ERROR(failure_);
-  co_return RecordFailure(co_await access_.FinishQuery());
+  const Result<bool> is_valid = co_await access_.FinishQuery(may_restart);
+  CO_RETURN_IF_ERROR(RecordFailure(is_valid.GetStatus()));
+  co_return *is_valid;
 }
 
 std::unique_ptr<ResultStream> LocalTransaction::Execute(FragmentRequest request) {

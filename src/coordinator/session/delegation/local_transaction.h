@@ -24,8 +24,8 @@ class LocalTransaction final : public StatementTransaction {
         fragments_(fragments) {}
 
   void StartQuery(bool acquires_locks) { access_.StartQuery(acquires_locks); }
-  // Follows the destruction of the query's execution.
-  Task<Status> FinishQuery();
+  // As in CallAccess. It follows the destruction of the query's execution.
+  Task<Result<bool>> FinishQuery(bool may_restart);
   // The first error of the data node or of the routing, which no plan can drop.
   const Status& GetFailure() const { return failure_; }
 
