@@ -39,9 +39,13 @@ On 12 cores, the same clients reach only 13,031 without skew, and 8,915 with it.
 
 - The SQL simulation found, in 1 to 2% of its seeds, an increment that bypassed a chain member which had upgraded its lock and assigned the column. It has a regression test.
 - At first, a one-shot transaction never took increment locks. It then waited for all interactive holders, and blocked the later ones. A function that reads between its updates committed 42 transactions/s on one row; restarted with increment locks, it commits 1,938/s (128 clients, round trips of 2 ms, one run).
+- Serving all queued `FOR UPDATE` requests before the next batch of increments gained 3% in a discrete-event model with 64 clients, and nothing measurable on real processes. The order of age already groups them.
+- On 32 cores, `skewed_accounts.py`'s load ran at 7,200 to 9,100/s with each of these, and at 8,300/s without: no pacing of batches; urgent commits from one waiter on, or for every hot row; and ordered prepares only for rows with 100 or 1,000 requests/s.
+  Those were single runs of 3 s, without the 7 that fell to 1,900 to 6,200/s, probably because the host withheld CPU time. None was kept.
 
 ## What stands in the way
 
+- Under Zipf 0.99, 1.75% of the transactions lock the top row `FOR UPDATE`. At 3.4 ms each, 1.5 times PostgreSQL's rate would keep it locked for 70% of the time, before any increment. Only a shorter commit helps.
 - A transfer with a fee has two more statements than one without, and prepares its contended group after the others have voted. By the count of round trips, that bounds the ratio at 0.8 to 0.86.
 - `RETURNING`, `coalesce(column, 0) + 1` and tables with row-level update triggers take the exclusive lock.
 - An admission evaluates the condition of each holder that has one, so its cost grows with the conditional debits in flight on that row.

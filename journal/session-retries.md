@@ -72,3 +72,8 @@ repeated BEGIN and SAVEPOINT.
 
 Three attempts to reproduce the abort with real processes passed on the faulty binary: 16 Python clients with 1,200 disconnects, with and
 without a primary key, and pausing the manager and the coordinator in turn. The test that remains disconnects after each event of a simulation.
+
+## A client's retry beside its reservation
+
+After a conflict on one row, the retry's reservation, snapshot and first statement now leave together. Interactive transfers under snapshot isolation were measured on a busy machine, so with round trips of 10 ms and a fifth of the rate: 1,500/s, 125 hot accounts, 24 s.
+The transfer p99 of 0.5.0 was 319, 287 and 344 ms, and that of the alternating runs with this change 250, 266 and 311 ms. Those builds also differ in the release's other changes.
