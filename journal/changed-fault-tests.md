@@ -340,8 +340,8 @@ Model-run, by a tester that did not write the [removal of voters](membership-mod
 |---|---|---|
 | `FaultInjector::BeginDataLoss()` | In the seeds with a short `voter_removal_delay`, each member that lost data got the current generations | **Weaker, and it hid a loss.** See below |
 | `GenerateReplicationOptions()` | About 60% of the seeds remove voters | As strict: it draws no further random number, and each fault and check is unchanged |
-| "Only a term that was reported to this incarnation counts" | The edit follows the split of its condition | As strict, by reading: it still counts a Hello to any incarnation |
-| "A restarted member waits for the terms of both peers" | The edit follows the new condition | As strict, by reading: one report suffices, as before |
+| "Only a term that was reported to this incarnation counts" | The edit follows the split of its condition | As strict: it still counts a Hello to any incarnation, and the random walk kills it at seed 1012 |
+| "A restarted member waits for the terms of both peers" | The edit follows the new condition | As strict: one report suffices, as before, and seed 741 kills it |
 
 Suppose that C is no voter, and A is replaced. Later B starts with an old disk and an old configuration, and the old A answers first. Its log has two voters, so B awaits nobody else, and they elect a primary without the commits since the replacement.
 That needs no partition, and remains possible after C has returned. Release 0.5.0 awaited C, which knew A's successor. [A script](bugs/replication/replaced_voter_returns_beside_old_machine.md) shows it on real processes.

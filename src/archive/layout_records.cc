@@ -21,4 +21,11 @@ Result<std::optional<BucketLayout>> FindLoggedLayout(
   return layout;
 }
 
+Result<bool> HasResizeRecord(const GroupArchive& archive, LogIndex previous_index,
+                             SnapshotVersion resize_id) {
+  const auto is_recent = [&](const BucketLayout& layout) { return layout.revision >= resize_id; };
+  ASSIGN_OR_RETURN(const auto layout, FindLoggedLayout(archive, previous_index, is_recent));
+  return layout && layout->resize && layout->resize->id == resize_id;
+}
+
 }  // namespace snapshard::archive

@@ -15,4 +15,9 @@ Result<std::optional<BucketLayout>> FindLoggedLayout(
     const GroupArchive& archive, LogIndex previous_index,
     absl::FunctionRef<bool(const BucketLayout&)> predicate);
 
+// Whether the log of `archive` continues from `previous_index` to a record of resize `resize_id`.
+// The log of another group with the same number lacks that resize. Blocks.
+Result<bool> HasResizeRecord(const GroupArchive& archive, LogIndex previous_index,
+                             SnapshotVersion resize_id);
+
 }  // namespace snapshard::archive

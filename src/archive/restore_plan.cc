@@ -192,15 +192,6 @@ Status CheckTimeIsUnambiguous(const GroupArchive& archive, const Manifest& backu
                    FormatTimestamp(*regressed_time));
 }
 
-// Whether the log of `archive` continues from `previous_index` to a record of resize `resize_id`.
-// The log of another group with the same number lacks that resize.
-Result<bool> HasResizeRecord(const GroupArchive& archive, LogIndex previous_index,
-                             SnapshotVersion resize_id) {
-  const auto is_recent = [&](const BucketLayout& layout) { return layout.revision >= resize_id; };
-  ASSIGN_OR_RETURN(const auto layout, FindLoggedLayout(archive, previous_index, is_recent));
-  return layout && layout->resize && layout->resize->id == resize_id;
-}
-
 class Planner {
  public:
   Planner(const GroupArchive& archive, const RestoreTarget& target)

@@ -4,12 +4,17 @@
 #include <ranges>
 
 #include "archive/archive_end.h"
+#include "archive/layout_records.h"
 #include "runtime/blocking_call.h"
+#include "storage/lock_marker.h"
+#include "storage/write_set.h"
 
 namespace snapshard::standby {
 namespace {
 
 constexpr Duration kHeadReadInterval = std::chrono::milliseconds(500);
+// One request can get the rows of all of them.
+constexpr size_t kMaxRoutedGroupCount = 32;
 
 // Returns an index of the group's log that precedes each record of transaction `id`.
 Result<LogIndex> FindIndexBefore(const archive::GroupArchive& group, TransactionId id) {
@@ -27,25 +32,62 @@ Result<LogIndex> FindIndexBefore(const archive::GroupArchive& group, Transaction
   return LogIndex{0};
 }
 
+// Returns the incarnation of `group` that resize `resize_id` has added. The group has logged that
+// resize near the start of its log, and again after `switch_index`.
+Result<uint32_t> FindAddedIncarnation(const archive::GroupArchive& source, GroupId group,
+                                      SnapshotVersion resize_id, LogIndex switch_index) {
+  ASSIGN_OR_RETURN(const auto last_incarnations, source.ListGroupIncarnations(group + 1));
+  for (uint32_t incarnation = last_incarnations[group] + 1; incarnation-- > 0;) {
+    for (const LogIndex index : {switch_index, LogIndex{0}}) {
+      const Result<bool> has_record =
+          HasResizeRecord(source.GetDataArchive(group, incarnation), index, resize_id);
+      if (!archive::IsDamageOrLoss(has_record.GetStatus())) RETURN_IF_ERROR(has_record.GetStatus());
+      if (has_record.IsOk() && *has_record) return incarnation;
+    }
+  }
+  return MakeError(sql_state::kDataCorrupted,
+                   "the archive has a gap: it lacks the log of the added group {}", group);
+}
+
+// `source_writes` are RowWrites, by group of the source. Returns them by group of `map`.
+Result<std::vector<std::string>> RouteWrites(const std::vector<std::string>& source_writes,
+                                             const BucketMap& map) {
+  std::vector<std::string> writes(map.group_count);
+  bool has_untagged_row = false;
+  for (size_t source = 0; source < source_writes.size(); ++source) {
+    VisitRecords<RowWrite>(source_writes[source], [&](const RowWrite& write) {
+      if (write.bucket < kBucketCount) {
+        Encoder(writes[map.GetGroup(write.bucket)]).Write(write);
+      } else if (write.bucket != kReplicatedBucket) {
+        has_untagged_row |= !IsLockMarker(write.key);
+      } else if (source == 0) {
+        for (std::string& group_writes : writes) Encoder(group_writes).Write(write);
+      }
+    });
+  }
+  if (!has_untagged_row) return writes;
+  return MakeError(sql_state::kDataCorrupted,
+                   "the resized source has logged a row without a bucket");
+}
+
 }  // namespace
 
 Status BatchReader::Open(Progress& progress) {
   ASSIGN_OR_RETURN(const auto plan, archive::ReadObject<archive::RestorePlan>(
                                         store_, archive::GetOriginKey(cluster_id_)));
-  const archive::GroupArchive source(store_, plan.source_cluster_id, {NodeRole::kManager});
+  const archive::GroupArchive& source =
+      source_.emplace(store_, plan.source_cluster_id, NodeId{NodeRole::kManager});
+  incarnations_ = plan.group_incarnations;
   if (progress.batch_count == 0) {
     progress.manager_index = plan.manager_cut.last_index;
     progress.time_us = plan.time;
-  }
-  for (size_t group = 0; group < plan.group_cuts.size(); ++group) {
-    const auto group_archive = source.GetDataArchive(group, plan.group_incarnations[group]);
-    if (progress.batch_count == 0) {
+    for (size_t group = 0; group < incarnations_.size(); ++group) {
+      const auto group_archive = source.GetDataArchive(group, incarnations_[group]);
       ASSIGN_OR_RETURN(const auto manifest,
                        archive::ReadObject<archive::Manifest>(
                            store_, group_archive.GetManifestKey(plan.backup_number)));
       progress.restart_indexes.push_back(manifest.index);
     }
-    write_readers_.emplace_back(group_archive, progress.restart_indexes[group], batch_size_);
   }
   ASSIGN_OR_RETURN(StepReader reader,
                    StepReader::Open(source, plan, archive::GetSourceStateKey(cluster_id_),
@@ -54,9 +96,32 @@ Status BatchReader::Open(Progress& progress) {
   return {};
 }
 
+void BatchReader::UpdateWriteReaders(const Progress& progress) {
+  has_other_map_ = progress.source_incarnations.has_value();
+  if (has_other_map_) incarnations_ = *progress.source_incarnations;
+  while (write_readers_.size() > incarnations_.size()) write_readers_.pop_back();
+  for (size_t group = write_readers_.size(); group < incarnations_.size(); ++group) {
+    write_readers_.emplace_back(source_->GetDataArchive(group, incarnations_[group]),
+                                progress.restart_indexes[group], batch_size_);
+  }
+}
+
+Result<std::vector<uint32_t>> BatchReader::FindIncarnationsAfterSwitch() const {
+  const manager::ManagerState& state = step_reader_->GetState();
+  const BucketLayout& layout = *state.GetLayout();
+  std::vector<uint32_t> incarnations = incarnations_;
+  incarnations.resize(layout.map.group_count);
+  for (size_t group = incarnations_.size(); group < incarnations.size(); ++group) {
+    ASSIGN_OR_RETURN(incarnations[group], FindAddedIncarnation(*source_, group, layout.resize->id,
+                                                               state.GetRestoreIndex(group)));
+  }
+  return incarnations;
+}
+
 Task<Result<Batch>> BatchReader::ReadBatch(Progress& progress) {
   if (!step_reader_)
     CO_RETURN_IF_ERROR(co_await RunInParallel(1, [&](size_t) { return Open(progress); }));
+  UpdateWriteReaders(progress);
   const size_t group_count = write_readers_.size();
   if (loop_.GetTime() >= next_head_read_time_) {
     overdue_versions_.resize(group_count);
@@ -106,6 +171,11 @@ Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
       break;
     }
     status = ReadEarlyTransactions(step);
+    if (status.IsOk() && step.switches_map) {
+      Result<std::vector<uint32_t>> incarnations = FindIncarnationsAfterSwitch();
+      status = incarnations.GetStatus();
+      if (status.IsOk()) progress.source_incarnations = *std::move(incarnations);
+    }
     if (!status.IsOk()) break;
     RETURN_IF_ERROR(AddStep(step, progress, batch));
   }
@@ -124,6 +194,12 @@ Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
   if (!batch.has_steps) RETURN_IF_ERROR(status);
   std::ranges::transform(write_readers_, progress.restart_indexes.begin(),
                          &WriteReader::ComputeRestartIndex);
+  if (progress.source_incarnations) {
+    // What an added group had applied by the switch is only its imports.
+    progress.restart_indexes.resize(progress.source_incarnations->size());
+    for (size_t group = write_readers_.size(); group < progress.restart_indexes.size(); ++group)
+      progress.restart_indexes[group] = step_reader_->GetState().GetRestoreIndex(group);
+  }
   ++progress.batch_count;
   return {};
 }
@@ -216,10 +292,20 @@ bool BatchReader::HasWrites() const {
                              [](const WriteReader& reader) { return reader.GetQueuedSize() > 0; });
 }
 
-Task<Result<std::vector<std::string>>> BatchReader::TakeWrites() {
+Task<Result<std::vector<std::string>>> BatchReader::TakeWrites(
+    std::shared_ptr<const BucketMap> map) {
+  std::vector<size_t> groups;
+  for (size_t group = 0; group < write_readers_.size(); ++group) {
+    if (write_readers_[group].GetQueuedSize() > 0) groups.push_back(group);
+  }
+  if (has_other_map_ && groups.size() > kMaxRoutedGroupCount) groups.resize(kMaxRoutedGroupCount);
   std::vector<std::string> writes(write_readers_.size());
-  CO_RETURN_IF_ERROR(co_await RunInParallel(writes.size(), [&](size_t group) -> Status {
-    ASSIGN_OR_RETURN(writes[group], write_readers_[group].TakeWrites());
+  CO_RETURN_IF_ERROR(co_await RunInParallel(groups.size(), [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(writes[groups[index]], write_readers_[groups[index]].TakeWrites());
+    return {};
+  }));
+  CO_RETURN_IF_ERROR(co_await RunInParallel(has_other_map_ ? 1 : 0, [&](size_t) -> Status {
+    ASSIGN_OR_RETURN(writes, RouteWrites(writes, *map));
     return {};
   }));
   co_return writes;

@@ -34,8 +34,8 @@ class BatchReader {
   Task<Result<Batch>> ReadBatch(Progress& progress);
   // Whether TakeWrites() has more rows of the last batch.
   bool HasWrites() const;
-  // Returns the next RowWrites of each group.
-  Task<Result<std::vector<std::string>>> TakeWrites();
+  // Returns the next RowWrites of each group of `map`, which is the standby's.
+  Task<Result<std::vector<std::string>>> TakeWrites(std::shared_ptr<const BucketMap> map);
   // Returns the first ID of a range of the standby that the source cannot reach, or nothing if that
   // of `own_id` is one. The source can skip IDs.
   Task<Result<std::optional<TransactionId>>> ReserveHigherIds(TransactionId own_id);
@@ -48,6 +48,10 @@ class BatchReader {
   };
 
   Status Open(Progress& progress);
+  // Adds and removes readers, for the source's groups in `progress`.
+  void UpdateWriteReaders(const Progress& progress);
+  // Requires: the last step that was read switches the map.
+  Result<std::vector<uint32_t>> FindIncarnationsAfterSwitch() const;
   Status TakeSteps(Progress& progress, Batch& batch);
   Status AddStep(const SourceStep& step, Progress& progress, Batch& batch);
   std::optional<MissingEntries> FindMissingEntries(const SourceStep& step) const;
@@ -65,7 +69,10 @@ class BatchReader {
   const size_t batch_size_;
   std::optional<StepReader> step_reader_;
   std::deque<SourceStep> steps_;
-  std::vector<WriteReader> write_readers_;  // By group.
+  std::optional<archive::GroupArchive> source_;  // Of its managers.
+  std::vector<uint32_t> incarnations_;           // By group of the source, like the readers.
+  std::vector<WriteReader> write_readers_;
+  bool has_other_map_ = false;  // Whether the source's differs from the standby's in this batch.
   bool has_started_groups_ = false;
   std::vector<SnapshotVersion> overdue_versions_;  // By group.
   TimePoint next_head_read_time_ = TimePoint::min();

@@ -132,11 +132,12 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
 }
 
 Task<Status> Follower::WriteRows(StandbyTransaction& standby) {
+  const std::shared_ptr<const BucketMap> map = standby.transaction->GetBucketMap(nullptr);
   while (reader_->HasWrites()) {
     // The read may hang, and cannot be canceled.
     Task<> watcher = AbortAtPromotion(standby);
     watcher.Start();
-    CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites());
+    CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites(map));
     watcher = {};
     if (standby.transaction == nullptr)
       co_return MakeError(sql_state::kSerializationFailure, "a promotion has aborted the batch");

@@ -8,6 +8,10 @@ namespace {
 // A new reader replays about this much of the source's time.
 constexpr archive::Timestamp kCheckpointIntervalUs = 10'000'000;
 
+SnapshotVersion GetMapVersion(const manager::ManagerState& state) {
+  return state.GetLayout() == nullptr ? 0 : state.GetLayout()->map.version;
+}
+
 }  // namespace
 
 Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
@@ -69,7 +73,8 @@ Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
   RETURN_IF_ERROR(log_.FindNewObjects());
   size_t size = 0;
   for (const SourceStep& step : steps) size += step.size;
-  while (size < max_size && checkpoint_.index < log_.GetEndIndex() && step_error_.IsOk()) {
+  while (size < max_size && checkpoint_.index < log_.GetEndIndex() && step_error_.IsOk() &&
+         (steps.empty() || !steps.back().switches_map)) {
     if (checkpoint_.index == start_index_) start_snapshot_ = GetState().BuildSnapshot();
     if (checkpoint_.index == log_.GetIndex()) {
       ASSIGN_OR_RETURN(next_payload_, log_.ReadEntry());
@@ -80,7 +85,7 @@ Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
     if (!step.IsOk()) break;
     size += step->size;
     if (step->index <= start_index_) continue;
-    if (size >= max_size || step->index == log_.GetEndIndex())
+    if (size >= max_size || step->index == log_.GetEndIndex() || step->switches_map)
       step->snapshot = GetState().BuildSnapshot();
     steps.push_back(*std::move(step));
   }
@@ -113,7 +118,9 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
     }
   }
   registrations_.RecordStep(commands, state);
+  const SnapshotVersion previous_map_version = GetMapVersion(state);
   const manager::StepResult result = state.ApplyStep(commands);
+  step.switches_map = GetMapVersion(state) != previous_map_version;
   for (const TransactionId id : result.aborted_ids) undecided_commits.erase(id);
   for (auto& [id, commit] : undecided_commits) {
     if (!state.IsInFlight(id)) step.commits.push_back(std::move(commit));
@@ -129,12 +136,11 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
 }
 
 Status StepReader::CheckStep(const SourceStep& step) const {
-  const auto& layout = GetState().GetLayout();
-  if (layout != nullptr && layout->map.version != checkpoint_.map_version) {
+  if (step.switches_map && GetActiveClusterVersion() < 6) {
     return MakeError(sql_state::kFeatureNotSupported,
-                     "the source was resized to {} groups at {}, which a standby cannot follow; "
-                     "create a new standby",
-                     layout->map.group_count, archive::FormatTimestamp(time_));
+                     "the source was resized to {} groups at {}, which a standby follows "
+                     "only from cluster version 6 on",
+                     GetState().GetLayout()->map.group_count, archive::FormatTimestamp(time_));
   }
   if (GetState().GetStateLossReporter()) {
     return MakeError(sql_state::kDataCorrupted,

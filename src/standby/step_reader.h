@@ -21,6 +21,9 @@ struct SourceStep {
   SequencePositions replaced_sequences;  // Before the step, those that it may have moved back.
   uint64_t object_counter = 0;
   SnapshotVersion previous_version = 0;
+  // A resize switches the bucket map after its commits. No step is read beyond it until it is
+  // taken.
+  bool switches_map = false;
   std::optional<Snapshot> snapshot;  // After the step. Only the last step of each read has it.
 };
 
@@ -56,7 +59,7 @@ class StepReader {
     manager::ManagerState state;
     HashMap<TransactionId, session_protocol::Commit> undecided_commits;
     TransactionId backup_xmax = kInvalidTransactionId;
-    SnapshotVersion map_version = 0;
+    SnapshotVersion map_version = 0;  // Only the readers of earlier releases use it.
     std::optional<archive::RegistrationIndex> registrations;  // As last encoded.
 
     SNAPSHARD_FIELDS(index, backup_xmax, map_version, state, undecided_commits)

@@ -181,24 +181,30 @@ def test_libpq_recognizes_a_standby(start_cluster, archive, tmp_path):
         standby.connect(target_session_attrs="read-write").execute("CREATE TABLE items (id int)")
 
 
-def test_a_new_standby_follows_a_resized_source(start_cluster, archive, tmp_path):
+def test_an_old_and_a_new_standby_follow_a_resized_source(start_cluster, archive, tmp_path):
     source = start_cluster(groups=2)
     enable_archive(source, archive.location)
     writer = source.connect()
     archive = Archive(archive.location, "--cluster-id", read_value(writer, "SHOW cluster_id"))
-    writer.execute("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id, 1 AS amount")
-    query = "SELECT sum(amount) FROM items"
+    writer.execute("""
+        CREATE TABLE rates (id int PRIMARY KEY, factor int) DISTRIBUTE BY REPLICATION;
+        CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int);
+        CREATE INDEX ON items (amount); INSERT INTO rates VALUES (1, 1);
+        INSERT INTO items SELECT id, id, 1 FROM generate_series(1, 1000) id""")
+    query = "SELECT count(*), sum(amount * factor), sum(code) FROM items, rates"
     with create_standby(archive, tmp_path / "old") as standby:
-        source.run("remove-group")
-        writer.execute("UPDATE items SET amount = 2")
-        wait_until(lambda: any("resized to 1 groups" in standby.read_log(node["name"])
-                               for node in standby.get_nodes(role="coordinator")))
-        assert read_value(standby.connect(), query) == 1000
+        for command, count in [("remove-group", 1), ("add-group", 2), ("remove-group", 2)]:
+            source.run(command, "--count", count)
+            writer.execute("""
+                UPDATE items SET amount = amount + 1, code = code + 1000;
+                UPDATE rates SET factor = factor + 1; DELETE FROM items WHERE id % 7 = amount""")
+            wait_until_applied(standby)
+            assert standby.connect().execute(query).fetchone() == writer.execute(query).fetchone()
     archive.run("backup")
     with create_standby(archive, tmp_path / "new") as standby:
         writer.execute("UPDATE items SET amount = amount + 1")
         wait_until_applied(standby)
-        assert read_value(standby.connect(), query) == 3000
+        assert standby.connect().execute(query).fetchone() == writer.execute(query).fetchone()
 
 
 def test_ignores_the_transient_rows_of_a_published_table(start_cluster, archive, tmp_path):

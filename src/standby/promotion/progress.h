@@ -16,14 +16,17 @@ struct Progress {
   uint64_t batch_count = 0;
   uint64_t manager_index = 0;
   int64_t time_us = 0;  // Since the Unix epoch, on the clock of the source's manager primary.
-  std::vector<uint64_t> restart_indexes;  // By group. A new reader starts after them.
+  std::vector<uint64_t> restart_indexes;  // By group of the source. A new reader starts after them.
   uint64_t object_counter = 0;
   SequencePositions sequences;  // Those that have changed since the restore.
   bool is_caught_up = false;    // The last batch has exhausted the archive.
   bool is_sealed = false;       // By a promotion.
+  // By group of the source. Set once that has another bucket map than the standby.
+  std::optional<std::vector<uint32_t>> source_incarnations;
 
   SNAPSHARD_FIELDS(batch_count, manager_index, time_us, restart_indexes, object_counter, sequences,
                    is_caught_up, is_sealed)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(source_incarnations))
 };
 
 // A transaction of a standby cluster, and the Progress in its snapshot.

@@ -1,5 +1,6 @@
 // Standby clusters. A source runs first, and its uploads are repeated while the standby runs.
 
+#include "common/cluster_version.h"
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/archived_run.h"
@@ -168,12 +169,13 @@ RecordedTransaction& StartTransfer(SimulatedCluster& cluster) {
   return transfer;
 }
 
-TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
+void CheckRandomStandbys(uint64_t seed_count, bool resizes_source) {
   EventCounts totals;
-  ForEachSeed(12, [&](uint64_t seed) {
+  ForEachSeed(seed_count, [&](uint64_t seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Random random(seed);
-    ArchivedRun source(GenerateClusterOptions(seed));
+    ArchivedRun source(resizes_source ? GenerateResizableClusterOptions(seed)
+                                      : GenerateClusterOptions(seed));
     EventCounts fault_counts;
     size_t upload_count = 0;
     Rows expected_rows;
@@ -181,16 +183,25 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
       SimulatedCluster cluster(source.options);
       upload_count = WaitForBaseBackup(cluster, source);
       FaultInjector faults(cluster.deployment);
+      std::optional<RandomResizes> resizes;
+      if (resizes_source) {
+        cluster.history.initial_group_count = cluster.GetGroupCount();
+        resizes.emplace(cluster, faults, totals);
+      }
       cluster.StartWorkload();
-      InjectRandomFaults(cluster, faults, fault_counts);
+      InjectRandomFaults(cluster, faults, fault_counts, /*gap_factor=*/resizes_source ? 8 : 1);
+      if (resizes) resizes->Stop();
       FinishSource(cluster, source);
+      if (resizes) ASSERT_TRUE(resizes->CheckCompletion().IsOk());
       expected_rows = ReadRows(cluster);
       DrawSequenceValues(cluster, 7);
       AdvanceObjectCounter(cluster, 5);
       cluster.simulation.RunFor(5s);
     }
     const size_t later_count = source.store.uploads.size() - upload_count;
-    const size_t min_count = upload_count + random.GenerateBelow(later_count / 8);
+    // A standby must start from a base backup of the source's current map.
+    const size_t min_count =
+        upload_count + (resizes_source ? 0 : random.GenerateBelow(later_count / 8));
     const size_t restorable_count = FindRestorableUploadCount(source, min_count);
     if (seed >= 1 && seed <= 12) ASSERT_EQ(restorable_count, min_count);
     StandbyRun standby(source, restorable_count, size_t{1} << random.GenerateBetween(12, 18));
@@ -238,6 +249,19 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
     totals["states"] += standby.states.size();
   });
   EXPECT_GT(totals["states"], 2 * totals["promotions"]);
+  EXPECT_EQ(totals["resize switches"] > 0, resizes_source);
+}
+
+TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
+  CheckRandomStandbys(12, /*resizes_source=*/false);
+}
+
+TEST(RandomStandbyTest, FollowsResizesUnderTheFaultsOfBothClusters) {
+  {
+    const Simulation simulation({});
+  }  // It activates the version of the tests.
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP() << "a standby needs cluster version 6 for that";
+  CheckRandomStandbys(4, /*resizes_source=*/true);
 }
 
 TEST(StandbyTest, WaitsForTheUploadsOfAGroupAcrossARestart) {
@@ -645,7 +669,7 @@ TEST(StandbyTest, RecordsASequenceBeforeABatchMovesItBack) {
   CHECK_OK(standby.cluster->Run(0, CheckAssignmentIsReversible(loop, standby.run, 7)));
 }
 
-TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {
+TEST(StandbyTest, FollowsAResizeOrStopsAtItBelowVersion6) {
   ArchivedRun source({});
   size_t upload_count = 0;
   Rows expected_rows;
@@ -659,11 +683,17 @@ TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {
                  .GetStatus());
     cluster.simulation.RunFor(20s);
     CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    if (GetActiveClusterVersion() >= 6) {
+      expected_rows = ReadRows(cluster);
+      source.history = cluster.history;
+    }
     cluster.simulation.RunFor(1s);
   }
   StandbyRun standby(source, upload_count, 1 << 20);
-  ExpectPromotionIsRefused(standby, "resized to 1 groups");
-  ASSERT_TRUE(standby.Promote(/*is_forced=*/true).IsOk());
+  standby.RepeatUploads(SIZE_MAX);
+  const bool stops_at_resize = GetActiveClusterVersion() < 6;
+  if (stops_at_resize) ExpectPromotionIsRefused(standby, "resized to 1 groups");
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/stops_at_resize).IsOk());
   standby.CheckPromotedCluster();
   EXPECT_EQ(standby.rows, expected_rows);
 }
