@@ -20,7 +20,7 @@ Removing the comparison of routes, or the list of spillers, fails those tests.
 - **Spilled rows.** A scan of the store runs on any thread under an immutable snapshot, so it records nothing. Every recent spiller of the group is reported instead.
 - **The planner's flag for large scans failed as a filter.** It marks `id BETWEEN 1 AND 3` on a table of four rows, so such ranges were all refused. A provisional read now stays on the loop, and gives up after 1,024 keys.
 - **A statement that keeps being repeated is suspended** for up to 255 executions, so a report or a hot row does not pay twice.
-- **Not built: a Parse under the cached catalog in an open READ COMMITTED transaction.** Its RowDescription leaves before the confirmation, and no retry could take it back. Unprepared queries there still wait for their snapshot. Queries in functions do too.
+- **Not built: a Parse under the cached catalog in an open READ COMMITTED transaction.** Its RowDescription leaves before the confirmation, and no retry could take it back. Such statements still wait for their snapshot, and so do queries in functions. A simple query sends its description only with its rows, so it does run provisionally.
 
 ## Sequence blocks
 

@@ -13,7 +13,15 @@ namespace {
 using namespace std::chrono_literals;
 using pgwire::MessageWriter;
 
-enum class Mode : uint8_t { kAutocommit, kFirstReadCommitted, kLaterReadCommitted, kSnapshot };
+enum class Mode : uint8_t {
+  kAutocommit,
+  kFirstReadCommitted,
+  kLaterReadCommitted,
+  kSnapshot,
+  // At READ COMMITTED too, with the simple query protocol.
+  kFirstUnprepared,
+  kLaterUnprepared,
+};
 
 uint64_t GetAcceptedCount() { return GetCounterValue("coordinator_provisional_reads_total"); }
 uint64_t GetRepeatedCount() { return GetCounterValue("coordinator_repeated_reads_total"); }
@@ -31,19 +39,22 @@ class ProvisionalReadTest : public testing::TestWithParam<Mode> {
   // Prepares `query`, and starts the transaction of the mode.
   void PrepareRead(std::string_view query, Mode mode = GetParam()) {
     RunSuccessfully(*reader_, fmt::format("DEALLOCATE ALL; PREPARE query AS {}", query));
+    if (mode >= Mode::kFirstUnprepared) unprepared_query_ = query;
     // Only a busy coordinator keeps IDs ahead of use.
     for (int count = 0; count < 300; ++count) {
       RunSuccessfully(*reader_, "SELECT 1");
       simulation_.RunFor(1ms);
     }
     if (mode == Mode::kSnapshot) RunSuccessfully(*reader_, "BEGIN");
-    if (mode == Mode::kFirstReadCommitted || mode == Mode::kLaterReadCommitted)
+    if (mode != Mode::kAutocommit && mode != Mode::kSnapshot)
       RunSuccessfully(*reader_, "BEGIN ISOLATION LEVEL READ COMMITTED");
-    if (mode == Mode::kLaterReadCommitted) RunSuccessfully(*reader_, "SELECT 1");
+    if (mode == Mode::kLaterReadCommitted || mode == Mode::kLaterUnprepared)
+      RunSuccessfully(*reader_, "SELECT 1");
     simulation_.RunFor(10ms);
   }
 
   void SendRead() {
+    if (!unprepared_query_.empty()) return reader_->SendQuery(unprepared_query_);
     std::string bytes;
     MessageWriter(bytes, pgwire::frontend::kBind)
         .WriteString("")
@@ -82,6 +93,7 @@ class ProvisionalReadTest : public testing::TestWithParam<Mode> {
   SimulatedNode& coordinator_ = cluster_.GetNode(GetCoordinatorId(1));
   std::unique_ptr<SqlClient> writer_ = cluster_.LogIn(GetCoordinatorId(0));
   std::unique_ptr<SqlClient> reader_ = cluster_.LogIn(GetCoordinatorId(1));
+  std::string unprepared_query_;
   const uint64_t initial_accepted_count_ = GetAcceptedCount();
   const uint64_t initial_repeated_count_ = GetRepeatedCount();
 };
@@ -187,7 +199,8 @@ TEST_F(ProvisionalReadTest, FirstQueryAtSnapshotIsolationAwaitsItsSnapshot) {
 
 INSTANTIATE_TEST_SUITE_P(AllModes, ProvisionalReadTest,
                          testing::Values(Mode::kAutocommit, Mode::kFirstReadCommitted,
-                                         Mode::kLaterReadCommitted));
+                                         Mode::kLaterReadCommitted, Mode::kFirstUnprepared,
+                                         Mode::kLaterUnprepared));
 
 }  // namespace
 }  // namespace snapshard::simulation

@@ -5,6 +5,7 @@
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/state/lock_releases.h"
+#include "coordinator/session/statement/provisional_read.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
@@ -26,6 +27,53 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
     if (type.id == sql::TypeId::kEnum) portal.enum_inputs.push_back({index, literals.texts[index]});
   }
   return true;
+}
+
+// Whether PrepareStatement() would wait for a snapshot that only this statement uses.
+bool MayReadProvisionally(const TransactionBlock& block, const ParsedStatement& statement) {
+  return block.GetState() == TransactionBlock::State::kExplicit && block.IsReadCommitted() &&
+         (!block.HasSnapshot() || block.IsSnapshotExpired()) &&
+         statement.GetNode().GetIf<sql::ast::Query>() != nullptr;
+}
+
+// Gives `portal` the statement's plan and its literals, if that plan is a pure read. An error
+// counts only under a current catalog, and recurs there.
+Task<bool> BindPureRead(SessionState& session, std::shared_ptr<ParsedStatement> statement,
+                        const ExtractedLiterals& literals, Portal& portal) {
+  const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
+                              literals.types, session.variables.GetValues().time_zone,
+                              /*allows_parameters=*/!literals.texts.empty()};
+  const auto plan = co_await GetPlan(session, statement, inputs);
+  if (!plan.IsOk() || !(*plan)->request_pattern.is_pure_read || (*plan)->benefits_from_literals)
+    co_return false;
+  portal.prepared = std::make_shared<PreparedStatement>(
+      PreparedStatement{std::move(statement), (*plan)->parameter_types, *plan});
+  bool is_parsed = false;
+  TryWithBoundedCost(kMaxUnpreemptedParseCost, [&] {
+    is_parsed = ParseLiterals(literals, session.GetInputSettings(), portal);
+  });
+  co_return is_parsed;
+}
+
+// As TryProvisionalRead(), for a statement that is not prepared yet. Its description is sent only
+// with its rows, so it may come from a catalog that is not confirmed. After false, `portal` is new.
+// Requires: MayReadProvisionally().
+Task<Result<bool>> TryUnpreparedRead(SessionState& session,
+                                     std::shared_ptr<ParsedStatement> statement,
+                                     const ExtractedLiterals& literals, Portal& portal) {
+  TransactionBlock& block = session.block;
+  if (!block.HasSnapshot() &&
+      (!block.TryAcquireAdmission() || !block.TakeProvisionalSnapshot(/*allows_retry=*/false)))
+    co_return false;
+  if (co_await BindPureRead(session, std::move(statement), literals, portal)) {
+    portal.is_started = true;
+    CO_ASSIGN_OR_RETURN(const bool has_result, co_await TryProvisionalRead(session, portal, {}));
+    if (has_result) co_return true;
+  }
+  portal = Portal();
+  if (block.HasUnconfirmedSnapshot() && !block.IsSnapshotExpired())
+    CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
+  co_return false;
 }
 
 }  // namespace
@@ -144,14 +192,22 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
   const std::shared_ptr<ParsedStatement>& statement = statements[statement_index];
   state_.portals.Close("");
   Portal portal;
+  bool has_result = false;
   if (query.early_portals.empty()) {
-    CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
+    if (MayReadProvisionally(state_.block, *statement)) {
+      static const ExtractedLiterals kNoLiterals;
+      const auto& literals = query.literals.empty() ? kNoLiterals : query.literals[statement_index];
+      CO_ASSIGN_OR_RETURN(has_result,
+                          co_await TryUnpreparedRead(state_, statement, literals, portal));
+    }
+    if (!has_result)
+      CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
   } else {
     portal = std::move(query.early_portals.front());
     query.early_portals.pop_front();
   }
   portal.result = DescribeResult(state_, *portal.prepared);
-  if (!portal.IsStartedEarly()) {
+  if (!has_result && !portal.IsStartedEarly()) {
     const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
     CO_RETURN_IF_ERROR(co_await StartPortal(
         state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));

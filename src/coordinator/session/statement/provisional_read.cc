@@ -45,6 +45,7 @@ Task<Result<bool>> TryProvisionalRead(SessionState& session, Portal& portal,
                                       StatementPosition position) {
   TransactionBlock& block = session.block;
   if (position.has_row_limit || (!position.is_last && !block.IsReadCommitted())) co_return false;
+  if (block.HasSnapshot() && !AwaitsOwnSnapshot(block, position)) co_return false;
   ProvisionalReadHistory& history = portal.prepared->statement->GetProvisionalReadHistory();
   if (!history.AdmitExecution()) co_return false;
   if (!block.TryAcquireAdmission()) CO_RETURN_IF_ERROR(co_await block.WaitForAdmission());
