@@ -90,3 +90,36 @@ The last load ran beside 0.5.0 on an overloaded machine, so its figures are roug
 Switching off each of three new retry rules gave 232 to 1,016 in two runs each, and showed no cause. A simulation of that load would settle it.
 
 Not run: cluster version 5, a rolling upgrade, and the random suites of archives, standbys, feeds and reports.
+
+## Second review
+
+Model-run, at ed1652a5, by a reviewer that wrote neither the restructuring nor [the provisional reads and sequence blocks](fewer-round-trips.md). That reviewer later wrote [the one-shot loops](one-shot-loops.md), which this does not cover.
+
+**Verdict.** The three traces still hold, and each of the five decisions has one owner. It found no wrong result.
+
+| Decision | Since the first review |
+|---|---|
+| Which snapshot | A provisional read gets a retained one from `StartProvisionalRead()`. `ChooseReadMode()` still chooses the rule of each request |
+| Whether reads count | `ValidateProvisionalRead()` is a second pure function beside `ValidateReads()`. Each response goes to exactly one of them, by its `ReadRule` |
+| That an attempt has failed, and what is undone | Unchanged. A rejected provisional read has had no effect, and only its rows are dropped |
+| What is retained | Only `RetainedLocks::HandleEvent()` ends a retention. `HandleOutcome()` still calls `PlanRetry()` a second time |
+
+*When* to ask for a snapshot has no single owner. Five functions of the session decide it from the plan's properties: `RunProvisionally()`, `TryProvisionalRead()`, `ChooseReadCommittedSnapshot()`, `CanUseCachedSnapshot()` and `NeedsConfirmedSnapshot()`.
+For rows, a wrong choice there costs a retry, since the data nodes report what was read.
+
+These cases were followed through the code, and each is handled:
+
+- **Provisional reads.** An error from an old version; a response without a list; a resent read; a second round trip after the confirmation; a writer of unknown status; a spill; a snapshot below the horizon; a route or a map that changes; a global lock's holder; a function's query.
+  On a data node, every visibility test of the overlay passes `GroupSnapshot::IsInFlight()`.
+- **Sequence blocks.** A block that ends while its assignment is not applied; a resent batch; `setval()` and its reservation; returned values; a wrap-around; `ALTER` and `DROP`; a deposed primary; the positions that archives and standby clusters read.
+
+One side effect stays. An insert with `nextval()` under the cached catalog draws before that catalog is confirmed, so DDL or a `REVOKE` that was just acknowledged can leave a gap.
+
+| New seeds | Count | Result |
+|---|---|---|
+| `RandomReadCommittedTest.KeepsThePromises` | 400 | No failure |
+| `RandomSqlTest.KeepsThePromises`, without and with resizes | 250 each | No failure |
+| The first two at cluster version 5 | 100 each | No failure |
+| `RandomSequenceTest` | 200 | No failure |
+
+Not run: restores and standby clusters beside a busy sequence, and a rolling upgrade.
