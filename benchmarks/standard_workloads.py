@@ -18,20 +18,22 @@ from system_comparison import add_system_options, print_table, start_server
 SYSBENCH_TABLE_COUNT = 8
 SYSBENCH_ROW_COUNT = 100_000
 
-# Takes a client count, and returns the number of committed transactions.
-LoadRunner = Callable[[int], float]
+# Takes a client count, and returns the number of committed transactions and their rate. That rate
+# leaves out the time to connect.
+LoadRunner = Callable[[int], tuple[float, float]]
 
 
 def prepare_pgbench(url: str, options: argparse.Namespace) -> LoadRunner:
     pgbench = POSTGRES_BINARY_DIRECTORY / "pgbench"
     run_command(pgbench, "-iq", "-I", "dtpgv", "-s", options.scale, url)
 
-    def run_load(client_count: int) -> float:
+    def run_load(client_count: int) -> tuple[float, float]:
         report = run_command(
             pgbench, "-n", "-M", "prepared", "-c", client_count, "-j", 8, "-T", options.duration,
             url,
         )  # fmt: skip
-        return find_number("processed: ([0-9]+)", report)
+        rate = find_number("tps = ([0-9.]+) .without", report)
+        return find_number("processed: ([0-9]+)", report), rate
 
     return run_load
 
@@ -47,9 +49,11 @@ def prepare_sysbench(url: str, options: argparse.Namespace) -> LoadRunner:
     run_command(*command, "prepare")
     run_sql(url, "VACUUM ANALYZE")
 
-    def run_load(client_count: int) -> float:
+    def run_load(client_count: int) -> tuple[float, float]:
         arguments = (f"--threads={client_count}", f"--time={options.duration}", "run")
-        return find_number("transactions: +([0-9]+)", run_command(*command, *arguments))
+        report = run_command(*command, *arguments)
+        rate = find_number(r"transactions: +[0-9]+ +\(([0-9.]+) per sec", report)
+        return find_number("transactions: +([0-9]+)", report), rate
 
     return run_load
 
@@ -88,10 +92,10 @@ def main() -> None:
             run_load = prepare_workload(url, options)
             for client_count in options.clients or (64, 256):
                 start_cpu_s = server.measure_total_cpu_seconds()
-                commit_count = run_load(client_count)
+                commit_count, rate = run_load(client_count)
                 cpu_ms = 1e3 * (server.measure_total_cpu_seconds() - start_cpu_s)
                 case = f"{workload}, {client_count} clients"
-                results[f"{case}: tps", system].append(f"{commit_count / options.duration:.0f}")
+                results[f"{case}: tps", system].append(f"{rate:.0f}")
                 results[f"{case}: server CPU, ms", system].append(f"{cpu_ms / commit_count:.2f}")
             if run_sql(url, check_sql).strip() != "t":
                 raise BenchmarkError(f"{workload} has stored wrong data on {system}")
