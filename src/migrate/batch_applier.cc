@@ -35,9 +35,9 @@ Status BatchApplier::Connect() {
   return {};
 }
 
-bool BatchApplier::HasIdleConnection() {
+size_t BatchApplier::CountUncommittedBatches() {
   const std::lock_guard lock(mutex_);
-  return submitted_count_ - committed_count_ < connections_.size();
+  return submitted_count_ - committed_count_;
 }
 
 Result<BatchApplier::Progress> BatchApplier::GetProgress() {

@@ -27,8 +27,7 @@ class BatchApplier {
   ~BatchApplier();
 
   Status Connect();
-  // Whether Submit() would start at once.
-  bool HasIdleConnection();
+  size_t CountUncommittedBatches();
   // Returns the first error of any batch.
   Result<Progress> GetProgress();
   // Waits for an idle connection. The successor of a batch without an end position joins its

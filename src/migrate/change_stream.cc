@@ -86,12 +86,15 @@ Status ChangeStream::Apply(Lsn limit, bool yields_ownership) {
       ASSIGN_OR_RETURN(const bool is_requested, migration_.IsOwnershipRequested());
       if (is_requested) return {};
     }
-    const bool is_due =
-        decoder_.IsWithinTransaction()
-            ? batch_.byte_count >= kMaxBatchByteCount
-            : is_transaction_split_ || batch_.byte_count >= kBatchByteCount ||
-                  (decoder_.GetPosition() > submitted_position_ &&
-                   now - submit_time_ >= kBatchInterval && applier_.HasIdleConnection());
+    const bool is_due = decoder_.IsWithinTransaction()
+                            ? batch_.byte_count >= kMaxBatchByteCount
+                            : is_transaction_split_ || batch_.byte_count >= kBatchByteCount ||
+                                  (decoder_.GetPosition() > submitted_position_ &&
+                                   now - submit_time_ >= kBatchInterval &&
+                                   // A batch without changes does not take a connection that the
+                                   // next one could use.
+                                   applier_.CountUncommittedBatches() <
+                                       (batch_.tables.empty() ? 1 : migration_.job_count));
     if (is_due) RETURN_IF_ERROR(SubmitBatch(limit));
     RETURN_IF_ERROR(ReceiveMessage());
   }

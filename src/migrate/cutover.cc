@@ -20,17 +20,24 @@ using Seconds = std::chrono::duration<double>;
 constexpr Seconds kShortRoundDuration{0.5};
 constexpr int kRoundCountForShortPause = 10;
 constexpr int kMaxRoundCount = 30;
+// Of consecutive rounds that each take longer: the stream is then slower than its source.
+constexpr int kMaxGrowthCount = 3;
 constexpr Seconds kReverseRoundTimeout{120};
 
 // Repeats `drain`, which reaches the other side's current position, until that is quick.
 Status CatchUp(Seconds timeout, const std::function<Status()>& drain) {
+  Seconds previous_duration = Seconds::max();
+  int growth_count = 0;
   for (int round_count = 1;; ++round_count) {
     const Clock::time_point start_time = Clock::now();
     RETURN_IF_ERROR(drain());
     const Seconds duration = Clock::now() - start_time;
     if (duration <= (round_count < kRoundCountForShortPause ? kShortRoundDuration : timeout / 2))
       return {};
-    if (round_count < kMaxRoundCount) continue;
+    growth_count = duration > std::max(std::exchange(previous_duration, duration), timeout / 2)
+                       ? growth_count + 1
+                       : 0;
+    if (round_count < kMaxRoundCount && growth_count < kMaxGrowthCount) continue;
     return MakeError(
         sql_state::kQueryCanceled,
         "the stream stays {:.1f} s behind, which is over half of --timeout: reduce the load",
@@ -125,7 +132,7 @@ Status PrepareSwitchBack(Migration& migration, const std::vector<std::string>& s
                          Seconds timeout) {
   RETURN_IF_ERROR(
       migration.UpdateState(migration.target, fmt::format("phase = '{}'", phase::kMovingBack)));
-  RETURN_IF_ERROR(FenceTables(migration.target, migration.tables, timeout));
+  RETURN_IF_ERROR(FenceTarget(migration, timeout));
   RETURN_IF_ERROR(DrainReverseStream(migration, timeout));
   return CopySequences(sequences, migration.target, migration.source);
 }

@@ -75,6 +75,9 @@ Result<Connection> Migration::ConnectToSource(bool is_replication) const {
                    Connection::Open("source", plan.source_url, is_replication));
   if (connection.GetServerVersion() < 140000)
     return MakeError(sql_state::kFeatureNotSupported, "the source must be PostgreSQL 14 or later");
+  ASSIGN_OR_RETURN(const std::string is_superuser, connection.ReadValue("SHOW is_superuser"));
+  if (is_superuser != "on")
+    return MakeError(sql_state::kInsufficientPrivilege, "the source's user must be a superuser");
   // The server ends a session whose client has disappeared, and so releases its lock and slot. A
   // short deadlock_timeout cancels an autovacuum that blocks this session.
   RETURN_IF_ERROR(connection.Execute(

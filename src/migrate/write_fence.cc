@@ -1,7 +1,11 @@
 #include "migrate/write_fence.h"
 
+#include <fmt/ranges.h>
+
 namespace snapshard::migrate {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 constexpr std::string_view kRefusal =
     "RAISE 'this database is read-only, because `snapshard migrate` directs writes to another one' "
@@ -21,6 +25,21 @@ std::string MakeTriggerStatement(const Table& table) {
       table.name);
 }
 
+// Repeats `script` while it fails for a lock on `object`.
+Status RunUntilDeadline(Connection& connection, const std::string& script,
+                        Clock::time_point deadline, std::string_view object) {
+  while (true) {
+    Status status = connection.Execute(script);
+    if (!status.HasCode(sql_state::kLockNotAvailable) &&
+        !status.HasCode(sql_state::kSerializationFailure) &&
+        !status.HasCode(sql_state::kDeadlockDetected))
+      return status;
+    if (Clock::now() >= deadline)
+      return MakeError(sql_state::kQueryCanceled,
+                       "a transaction has kept its lock on {} for longer than --timeout", object);
+  }
+}
+
 }  // namespace
 
 std::string MakeFenceScript(const std::vector<Table>& tables) {
@@ -29,35 +48,33 @@ std::string MakeFenceScript(const std::vector<Table>& tables) {
   return script;
 }
 
-Status FenceTables(Connection& connection, const std::vector<Table>& tables,
-                   std::chrono::duration<double> timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  RETURN_IF_ERROR(connection.Execute(MakeFunctionStatement(kRefusal)));
-  for (const Table& table : tables) {
-    // A transaction for each table holds no lock while it waits, and so causes no deadlock. A short
-    // wait lets a writer continue that is queued behind the request and blocks an earlier one.
-    while (true) {
-      Status status = connection.Execute(
-          "SET LOCAL lock_timeout = '250ms'; SET LOCAL synchronous_commit = off;" +
-          MakeTriggerStatement(table));
-      if (status.IsOk()) break;
-      if (!status.HasCode(sql_state::kLockNotAvailable) &&
-          !status.HasCode(sql_state::kSerializationFailure))
-        return status;
-      if (std::chrono::steady_clock::now() >= deadline) {
-        return MakeError(sql_state::kQueryCanceled,
-                         "a transaction has kept its lock on table {} for over {:g} s (--timeout)",
-                         table.name, timeout.count());
-      }
-    }
-  }
-  return {};
+Status FenceTarget(Migration& migration, std::chrono::duration<double> timeout) {
+  if (migration.tables.empty()) return {};
+  std::vector<std::string_view> names;
+  names.reserve(migration.tables.size());
+  for (const Table& table : migration.tables) names.push_back(table.name);
+  // The target grants all locks of one statement together, and has a commit's cost only once.
+  return RunUntilDeadline(
+      migration.target,
+      fmt::format("SET LOCAL lock_timeout = {:.0f}; LOCK {}; {}", 1000 * timeout.count(),
+                  fmt::join(names, ", "), MakeFenceScript(migration.tables)),
+      Clock::now() + std::chrono::duration_cast<Clock::duration>(timeout), "a table");
 }
 
 Status FenceSource(Migration& migration, std::chrono::duration<double> timeout) {
-  RETURN_IF_ERROR(
-      migration.source.Execute("UPDATE snapshard_migration.state SET is_fenced = true"));
-  return FenceTables(migration.source, migration.tables, timeout);
+  const auto deadline = Clock::now() + std::chrono::duration_cast<Clock::duration>(timeout);
+  RETURN_IF_ERROR(migration.source.Execute(
+      MakeFunctionStatement(kRefusal) + "UPDATE snapshard_migration.state SET is_fenced = true"));
+  // A transaction for each table holds no lock while it waits, and so causes no deadlock. A short
+  // wait lets a writer continue that is queued behind the request and blocks an earlier one.
+  for (const Table& table : migration.tables) {
+    RETURN_IF_ERROR(
+        RunUntilDeadline(migration.source,
+                         "SET LOCAL lock_timeout = '250ms'; SET LOCAL synchronous_commit = off;" +
+                             MakeTriggerStatement(table),
+                         deadline, "table " + table.name));
+  }
+  return {};
 }
 
 Result<bool> IsSourceFenced(Connection& source) {

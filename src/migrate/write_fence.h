@@ -15,12 +15,9 @@ std::string MakeFenceScript(const std::vector<Table>& tables);
 inline constexpr std::string_view kUnfenceTargetScript =
     "DROP FUNCTION IF EXISTS snapshard_migration.refuse_write CASCADE;";
 
-// Fences the tables one by one, each after its running writers. When it returns, every transaction
-// that has written one of them has ended. Fails after `timeout`, and leaves a partial fence.
-Status FenceTables(Connection& connection, const std::vector<Table>& tables,
-                   std::chrono::duration<double> timeout);
-
-// These also maintain the source's column state.is_fenced.
+// When these return, every transaction that has written a table has ended. They fail after
+// `timeout`, and the source can then have a partial fence, as its column state.is_fenced records.
+Status FenceTarget(Migration& migration, std::chrono::duration<double> timeout);
 Status FenceSource(Migration& migration, std::chrono::duration<double> timeout);
 Result<bool> IsSourceFenced(Connection& source);
 // Leaves the triggers without effect, because dropping them would wait for all readers.

@@ -8,12 +8,14 @@ import psycopg
 import pytest
 
 from support.cluster import wait_until
-from support.migration import APPLICATION_PASSWORD, SCHEMA, Migration, read_tables, run_ledger_load
+from support.migration import (APPLICATION_PASSWORD, LARGE_TEXT, SCHEMA, Migration, read_tables,
+                               run_ledger_load)
 from support.postgresql import PASSWORD, run_postgresql_server
 
 # While a test holds the target's advisory lock 1, the migration cannot write `accounts`.
 BLOCKING_TRIGGER = """
-    CREATE FUNCTION public.wait_for_lock() RETURNS trigger LANGUAGE plpgsql AS $$
+    CREATE FUNCTION public.wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+    SET lock_timeout = 0 AS $$
         BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END $$;
     CREATE TRIGGER wait_for_lock BEFORE INSERT OR UPDATE ON public.accounts
         EXECUTE FUNCTION public.wait_for_lock();
@@ -122,8 +124,14 @@ def test_a_ledger_moves_in_and_back_while_each_step_is_interrupted(tmp_path, ser
                 command = migration.start("run") if command.process.poll() else command
                 command.wait_for_output("streaming: lag", len(command.read_output()))
                 load.wait_for_snapshots()
+            load.wait_for_commits()
+            offset = len(command.read_output())
+            verification = migration.start("verify")
+            command.wait_for_output("another command has the stream", offset)
+            verification.kill()
             assert "tables are equal" in migration.run("verify").stdout
 
+            load.wait_for_commits()
             interrupt_cutover(migration, server, cluster, load)
             command.wait_for_exit()
             assert not is_writable(migration.source_url)
@@ -174,8 +182,8 @@ def interrupt_move_back(migration, cluster):
         command = migration.start("cutover", "--back", "--timeout", 120)
         command.wait_for_output("pausing writes")
         observer = cluster.connect(1)
-        query = "SELECT count(*) FROM pg_trigger WHERE tgname = 'snapshard_migration'"
-        command.wait_for(lambda: observer.execute(query).fetchone()[0] > 0)
+        query = "SELECT phase FROM snapshard_migration.state"
+        command.wait_for(lambda: observer.execute(query).fetchone() == ("moving back",))
         command.kill()
         writer.commit()
     migration.run("cutover", "--back", "--timeout", 120)
@@ -222,6 +230,64 @@ def test_a_large_transaction_becomes_visible_at_once(migration):
             or 401 in counts)
         assert counts <= {0, 401}
     migration.run("verify")
+    migration.run("cleanup")
+
+
+@pytest.mark.parametrize("first_write, second_write", [
+    ("UPDATE users SET name = 'b'", "UPDATE users SET name = 'c'"),
+    # The second batch fails at first, because the first one has not released the name.
+    ("DELETE FROM users", "INSERT INTO users VALUES (2, 'a')"),
+    # The second batch takes the name first, and must release it.
+    ("UPDATE users SET name = 'b'", "DELETE FROM users; INSERT INTO users VALUES (2, 'b')"),
+])
+def test_a_batch_runs_beside_its_predecessor_and_commits_after_it(migration, first_write,
+                                                                  second_write):
+    command = start_streaming(migration, """
+        CREATE TABLE accounts (id int PRIMARY KEY);
+        CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE);
+        INSERT INTO users VALUES (1, 'a')""")
+    with psycopg.connect(migration.target_urls[0], autocommit=True) as target:
+        target.execute(BLOCKING_TRIGGER + """;
+            CREATE SEQUENCE note_count;
+            CREATE FUNCTION count_note() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN PERFORM nextval('public.note_count'); RETURN NULL; END $$;
+            CREATE TRIGGER count_note AFTER INSERT ON notes EXECUTE FUNCTION count_note();
+            ALTER TABLE notes ENABLE REPLICA TRIGGER count_note""")
+        target.execute("SELECT pg_advisory_lock(1)")
+        migration.query_source(f"INSERT INTO accounts VALUES (1); {first_write}")
+        command.wait_for(lambda: has_lock_waiter(target))
+        migration.query_source(f"INSERT INTO notes VALUES (1); {second_write}")
+        command.wait_for(lambda: target.execute("SELECT is_called FROM note_count").fetchone()[0])
+        assert target.execute("TABLE notes").fetchall() == []
+        target.execute("SELECT pg_advisory_unlock(1)")
+        command.wait_for(lambda: target.execute("TABLE notes").fetchall())
+        assert target.execute("TABLE users").fetchall() == migration.query_source("TABLE users")
+    migration.run("cleanup")
+
+
+def test_keys_and_values_of_special_types_arrive_unchanged(migration):
+    start_streaming(migration, f"""
+        CREATE EXTENSION citext;
+        CREATE DOMAIN document AS text NOT NULL;
+        CREATE TABLE names (name citext, amount numeric, body document, flags bit(3), code char(4),
+                            day date, ratio real, details json, PRIMARY KEY (name, amount));
+        CREATE TABLE large_keys (name text PRIMARY KEY, version int);
+        ALTER TABLE large_keys ALTER name SET STORAGE EXTERNAL;
+        CREATE TABLE derived (n int, twice int GENERATED ALWAYS AS (2 * n) STORED PRIMARY KEY);
+        CREATE TABLE aliases (id int PRIMARY KEY, alias text NOT NULL UNIQUE, note text);
+        ALTER TABLE aliases REPLICA IDENTITY USING INDEX aliases_alias_key;
+        INSERT INTO names VALUES ('Ann', 1.0, {LARGE_TEXT}, '101', 'a', 'infinity', 'NaN', '{{ }}');
+        INSERT INTO large_keys VALUES (left({LARGE_TEXT}, 2500), 1);
+        ALTER TABLE large_keys ALTER name SET STORAGE EXTENDED;
+        INSERT INTO derived VALUES (1), (2);
+        INSERT INTO aliases VALUES (1, 'a'), (2, 'b')""")
+    for script in ("UPDATE names SET ratio = '-0', day = '0044-03-15 BC';"
+                   "UPDATE large_keys SET version = 2; UPDATE aliases SET id = id + 2",
+                   "UPDATE names SET name = 'ANN', amount = 1.00; UPDATE derived SET n = n + 2;"
+                   "UPDATE aliases SET alias = alias || 'x'; DELETE FROM large_keys"):
+        migration.query_source(script)
+        migration.run("verify")
     migration.run("cleanup")
 
 
@@ -330,6 +396,8 @@ def test_invalid_arguments_are_refused_without_showing_a_password(migration, ser
         (f"host=127.0.0.1 password={PASSWORD}", migration.target_urls[0], "has a password"),
         (f"postgresql://postgres:{PASSWORD}@[", migration.target_urls[0], "is invalid"),
         (migration.source_url, migration.source_url, "not a Snapshard cluster"),
+        (migration.source_url + "&options=-crole%3Dapplication", migration.target_urls[0],
+         "must be a superuser"),
     ]:
         result = migration.run("assess", "--source", source, "--target", target, check=False)
         assert expected_text in result.stderr and PASSWORD not in result.stderr

@@ -14,6 +14,7 @@ from support.cluster import BINARY, run_snapshard, wait_until
 from support.postgresql import PASSWORD
 
 ACCOUNT_COUNT = 500
+BACKGROUND_COMMIT_COUNT = 300  # These overlap the step that follows wait_for_commits().
 APPLICATION_PASSWORD = "application-secret"
 LARGE_TEXT = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 200))"
 # The role `application` must exist, and have both schemas in its search path.
@@ -99,13 +100,17 @@ def read_tables(connection):
 
 
 class LedgerLoad:
-    """Clients that write to whichever side accepts it, and a reader of the target's invariants."""
+    """Clients that write to whichever side accepts it, and a reader of the target's invariants.
+
+    They pause at `commit_limit`, so that the stream catches up however slow the machine is.
+    """
 
     def __init__(self, source_url, target_urls):
         self.urls = [source_url, *target_urls]
         self.transfer_ids = itertools.count()
         self.acknowledged_ids = set()
         self.unknown_ids = set()
+        self.commit_limit = 0
         self.snapshot_count = 0
         self.stop_event = threading.Event()
         self.checks_target = threading.Event()
@@ -113,6 +118,7 @@ class LedgerLoad:
 
     def wait_for_commits(self, commit_count=60):
         expected_count = len(self.acknowledged_ids) + commit_count
+        self.commit_limit = expected_count + BACKGROUND_COMMIT_COUNT
         wait_until(lambda: len(self.acknowledged_ids) >= expected_count or self.raise_errors())
 
     def wait_for_snapshots(self):
@@ -141,6 +147,9 @@ class LedgerLoad:
                                   user="application", password=APPLICATION_PASSWORD)
 
     def write(self, connection, generator):
+        time.sleep(0.01)
+        if len(self.acknowledged_ids) >= self.commit_limit:
+            return
         transfer_id = next(self.transfer_ids)
         accounts = sorted(generator.sample(range(1, generator.choice([5, ACCOUNT_COUNT]) + 1), 2))
         amount = generator.randrange(1, 100)
