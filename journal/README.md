@@ -133,6 +133,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)
 - [Authenticating and encrypting node links](node-security.md)
 - [Backup at one snapshot, in parallel](backup.md)
+- [Moving a running PostgreSQL database in](migration.md)
+- [DDL on different tables](concurrent-ddl.md)
 - [Defaults for connections](connection-defaults.md)
 - [Fewer system calls and wake-ups](system-calls.md)
 - [The cluster version](cluster-version.md)

@@ -12,6 +12,7 @@ using session_protocol::RejectionReason;
 
 // An idle proxy asks ten times a second, which this covers at any rate of DDL.
 constexpr size_t kRecentImageCount = 256;
+constexpr size_t kMaxKeyCount = 16'384;
 constexpr size_t kMaxTotalReplacedSize = size_t{64} << 20;
 
 struct StoredObjectVersions {
@@ -31,9 +32,12 @@ struct StoredCatalog {
   std::vector<std::pair<ObjectId, std::string_view>> definitions;
   std::vector<StoredObjectVersions> object_versions;
   HashMap<ObjectId, SequencePosition> sequence_positions;
+  std::map<uint64_t, SnapshotVersion> key_versions;
+  SnapshotVersion keys_start_version = 0;
 
   SNAPSHARD_FIELDS(has_image, version, definitions, object_versions)
-  SNAPSHARD_ADDED_FIELDS(sequence_positions)
+  SNAPSHARD_ADDED_FIELDS(sequence_positions, AddedIn<6>(key_versions),
+                         AddedIn<6>(keys_start_version))
 };
 
 }  // namespace
@@ -62,11 +66,14 @@ std::optional<RejectionReason> CatalogState::ApplyCommit(const Commit& commit,
 
 std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) const {
   const auto is_redefined = [&](ObjectId table_id) {
+    // HasConflict() covers these, which include the tables that the transaction has created.
+    if (commit.catalog_change && commit.catalog_change->definitions.contains(table_id))
+      return false;
     return image_.HasChangedIncompatiblySince(table_id, commit.base_version);
   };
   if (image_.version > commit.base_version &&
-      (commit.catalog_change || commit.is_provisional ||
-       std::ranges::any_of(commit.read_table_ids, is_redefined) ||
+      ((commit.catalog_change && HasConflict(*commit.catalog_change, commit.base_version)) ||
+       commit.is_provisional || std::ranges::any_of(commit.read_table_ids, is_redefined) ||
        std::ranges::any_of(commit.used_table_ids, is_redefined))) {
     return RejectionReason::kCatalogChanged;
   }
@@ -79,6 +86,31 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
   }
   if (std::ranges::any_of(commit.read_table_ids, is_used)) return RejectionReason::kReadTableUsed;
   return std::nullopt;
+}
+
+bool CatalogState::HasConflict(const CatalogChange& change, SnapshotVersion base_version) const {
+  if (change.written_keys.empty() || key_versions_.empty() || keys_start_version_ > base_version)
+    return true;
+  const auto is_written = [&](uint64_t key) {
+    const auto entry = key_versions_.find(key);
+    return entry != key_versions_.end() && entry->second > base_version;
+  };
+  const auto is_replaced = [&](const auto& definition) {
+    return image_.GetDefinitionVersion(definition.first) > base_version;
+  };
+  return std::ranges::any_of(change.read_keys, is_written) ||
+         std::ranges::any_of(change.definitions, is_replaced);
+}
+
+void CatalogState::RecordWrittenKeys(const CatalogChange& change, SnapshotVersion version) {
+  if (change.written_keys.empty() ||
+      key_versions_.size() + change.written_keys.size() > kMaxKeyCount) {
+    key_versions_.clear();
+    keys_start_version_ = 0;
+    return;
+  }
+  if (key_versions_.empty()) keys_start_version_ = image_.version;
+  for (const uint64_t key : change.written_keys) key_versions_[key] = version;
 }
 
 SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
@@ -103,6 +135,7 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
     recent_images_.pop_back();
     replaced_sizes_.pop_back();
   }
+  RecordWrittenKeys(change, version);
   image_.ApplyChange(change, version);
   for (const auto& [object_id, definition] : change.definitions) {
     if (definition) {
@@ -159,7 +192,10 @@ void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
 }
 
 void CatalogState::EncodeTo(Encoder& encoder) const {
-  StoredCatalog stored{.version = image_.version, .sequence_positions = sequence_positions_};
+  StoredCatalog stored{.version = image_.version,
+                       .sequence_positions = sequence_positions_,
+                       .key_versions = key_versions_,
+                       .keys_start_version = keys_start_version_};
   image_.definitions.VisitAll([&](ObjectId id, const auto& definition) {
     stored.definitions.emplace_back(id, definition->bytes);
     stored.object_versions.push_back(
@@ -171,6 +207,8 @@ void CatalogState::EncodeTo(Encoder& encoder) const {
 void CatalogState::DecodeFrom(Decoder& decoder) {
   const auto stored = decoder.Read<StoredCatalog>();
   sequence_positions_ = stored.sequence_positions;
+  key_versions_ = stored.key_versions;
+  keys_start_version_ = stored.keys_start_version;
   decoder.Read(counters_);
   decoder.Read(dropped_storage_);
   HashMap<ObjectId, StoredObjectVersions> object_versions;

@@ -21,8 +21,10 @@ namespace snapshard::manager {
 //   A request takes effect only if nothing that it depends on has changed since it was computed.
 //
 //   - A commit depends on the definition of each table whose rows it wrote, locked or checked.
-//   - A catalog change also depends on all definitions, and on the rows of each table that it
-//     consumed. The rows count as changed by any commit that depends on the table's definition.
+//   - A catalog change also depends on the definitions that it replaces and on its read keys, or on
+//     all definitions if it or the other change has no keys. It also depends on the rows of each
+//     table that it consumed. The rows count as changed by any commit that depends on the table's
+//     definition.
 //   - A commit whose snapshot is the list just before it depends on the rows of the tables that it
 //   read
 //     without locks.
@@ -66,7 +68,10 @@ class CatalogState {
  private:
   std::optional<session_protocol::RejectionReason> Validate(
       const session_protocol::Commit& commit) const;
+  // Requires: the catalog has changed after `base_version`.
+  bool HasConflict(const CatalogChange& change, SnapshotVersion base_version) const;
   void ApplyChange(const CatalogChange& change, SnapshotVersion version);
+  void RecordWrittenKeys(const CatalogChange& change, SnapshotVersion version);
 
   CatalogImage image_;
   HashMap<ObjectId, SnapshotVersion> last_use_versions_;         // Has each object of `image_`.
@@ -75,6 +80,10 @@ class CatalogState {
   // By counter ID. An entry replaces the one in `counters_`.
   HashMap<ObjectId, SequencePosition> sequence_positions_;
   DroppedStorage dropped_storage_;
+  // The last change that has written each key. It covers all changes after `keys_start_version_`,
+  // or none if it is empty.
+  std::map<uint64_t, SnapshotVersion> key_versions_;
+  SnapshotVersion keys_start_version_ = 0;
   // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens
   // deltas.
   std::deque<CatalogImage> recent_images_;

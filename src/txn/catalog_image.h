@@ -62,6 +62,11 @@ struct CatalogChange {
   // replaced definition may still commit.
   std::vector<ObjectId> compatible_table_ids;
 
+  // Hashes of what the change relies on and of what it affects, besides the objects of
+  // `definitions`. A change without `written_keys` conflicts with every other one.
+  std::vector<uint64_t> read_keys;
+  std::vector<uint64_t> written_keys;
+
   // For the change feed, in the order of the statements.
   std::vector<std::shared_ptr<const IntermediateCatalog>> intermediate_catalogs;
 
@@ -70,7 +75,8 @@ struct CatalogChange {
   }
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(compatible_table_ids), AddedIn<5>(intermediate_catalogs))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(compatible_table_ids), AddedIn<5>(intermediate_catalogs),
+                         AddedIn<6>(read_keys), AddedIn<6>(written_keys))
 };
 
 struct StoredDefinition {

@@ -215,3 +215,20 @@ def test_the_feed_and_vacuum_full_name_their_database(start_cluster):
         assert get_outcome(second, "SELECT database FROM pg_replication_slots") == [("snapshard",)]
         second.execute("INSERT INTO t VALUES (1)")
         assert feed.read_changes(connection) == []
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "read committed"])
+def test_ddl_in_different_databases_does_not_conflict(start_cluster, level):
+    cluster = start_cluster(groups=1)
+    cluster.connect().execute("CREATE DATABASE other")
+    statements = ["CREATE TABLE t (id int); INSERT INTO t VALUES (1)", "CREATE VIEW v AS TABLE t",
+                  "ALTER TABLE t RENAME id TO n", "CREATE TABLE IF NOT EXISTS t (); LOCK TABLE t"]
+    first = cluster.connect()
+    with psycopg.connect(get_database_url(cluster, "other"), autocommit=True) as second:
+        first.execute(f"BEGIN ISOLATION LEVEL {level}")
+        for statement in statements:
+            first.execute(statement)
+            second.execute(statement)
+        first.execute("COMMIT")
+        for connection in (first, second):
+            assert connection.execute("TABLE v").fetchall() == [(1,)]

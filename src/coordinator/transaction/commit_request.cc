@@ -13,7 +13,16 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
     // No commit uses a role as a table, so the manager checks only its definition.
     if (access.kinds == TableAccess::kRole) commit.read_table_ids.push_back(access.table_id);
     if (!access.DependsOnDefinition()) continue;
+    // The transaction has created the table, and has rolled that back.
+    if (change != nullptr && !change->definitions.contains(access.table_id) &&
+        access.catalog_version == snapshot.catalog->version &&
+        snapshot.catalog->GetDefinitionVersion(access.table_id) == 0)
+      continue;
     commit.used_table_ids.push_back(access.table_id);
+    // The change has created the table, or else its own base version precedes the DROP.
+    if (change != nullptr && change->definitions.contains(access.table_id) &&
+        snapshot.catalog->GetDefinitionVersion(access.table_id) == 0)
+      continue;
     if (snapshot.catalog->HasChangedIncompatiblySince(access.table_id, access.catalog_version)) {
       commit.base_version = std::min(commit.base_version, access.catalog_version);
     }

@@ -94,9 +94,15 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
     return MakeOutdatedSnapshotError();
   }
   for (const TableAccess& access : accesses.GetAccesses()) {
+    const auto is_new_table = [&] {
+      const CatalogImage& own_catalog = *attempt_.scopes.GetShared().catalog;
+      return own_catalog.version == access.catalog_version &&
+             own_catalog.GetDefinitionVersion(access.table_id) == 0;
+    };
     // The manager would reject the commit.
     if (access.DependsOnDefinition() &&
-        catalog.HasChangedIncompatiblySince(access.table_id, access.catalog_version)) {
+        catalog.HasChangedIncompatiblySince(access.table_id, access.catalog_version) &&
+        !is_new_table()) {
       return MakeConcurrentSchemaChangeError();
     }
     if ((access.kinds & TableAccess::kRead) == 0) continue;

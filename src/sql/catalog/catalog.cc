@@ -174,6 +174,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   for (const ObjectId id : ids) catalog->encoded_size_ -= catalog->GetDefinitionSize(id);
   catalog->image_ = image;
   catalog->changed_definitions_ = {};
+  catalog->committed_entries_ = {};
   catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ =
       catalog->compatible_table_ids_ = {};
   catalog->committed_parent_ids_ = {};
@@ -215,7 +216,10 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
 
 Status Catalog::Apply(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
-    if (changed_definitions_.Find(id) == nullptr) RecordCommittedPartitions(id);
+    if (changed_definitions_.Find(id) == nullptr) {
+      RecordCommittedPartitions(id);
+      committed_entries_.Set(id, entries_.FindOrDefault(id));
+    }
     encoded_size_ -= GetDefinitionSize(id);
     RemoveEntry(id);
     compatible_table_ids_.Erase(id);
@@ -232,6 +236,39 @@ Status Catalog::Apply(const CatalogChange& change) {
   for (const ObjectId id : change.consumed_table_ids) consumed_table_ids_.Set(id);
   for (const ObjectId id : change.compatible_table_ids) compatible_table_ids_.Set(id);
   return {};
+}
+
+void Catalog::VisitUncommittedObjects(ObjectVisitor visit) const {
+  committed_entries_.VisitAll([&](ObjectId id, const std::shared_ptr<const Entry>& committed) {
+    const auto entry = entries_.FindOrDefault(id);
+    visit(committed ? &committed->object : nullptr, entry ? &entry->object : nullptr);
+  });
+}
+
+bool Catalog::VisitConcurrentObjects(const Catalog& newer, ObjectVisitor visit) const {
+  for (const ObjectId id : image_.definitions.ListDifferences(newer.image_.definitions)) {
+    if (changed_definitions_.Find(id) != nullptr) return false;
+    const auto entry = entries_.FindOrDefault(id);
+    const auto new_entry = newer.entries_.FindOrDefault(id);
+    if (entry || new_entry)
+      visit(entry ? &entry->object : nullptr, new_entry ? &new_entry->object : nullptr);
+  }
+  return true;
+}
+
+std::shared_ptr<const Catalog> Catalog::Rebase(const Catalog& newer) const {
+  auto catalog = std::make_shared<Catalog>(*this);
+  catalog->image_ = newer.image_;
+  const std::vector<ObjectId> ids = image_.definitions.ListDifferences(newer.image_.definitions);
+  for (const ObjectId id : ids) catalog->RemoveEntry(id);
+  for (const ObjectId id : ids) {
+    catalog->encoded_size_ += newer.GetDefinitionSize(id) - GetDefinitionSize(id);
+    const auto entry = newer.entries_.FindOrDefault(id);
+    if (entry == nullptr) continue;
+    catalog->UpdateIndexes(id, *entry, /*is_added=*/true);
+    catalog->entries_.Set(id, entry);
+  }
+  return catalog;
 }
 
 void Catalog::RecordCommittedPartitions(ObjectId id) {

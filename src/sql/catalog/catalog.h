@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -134,8 +136,17 @@ class Catalog {
   size_t GetEncodedSize() const { return encoded_size_ + intermediate_size_; }
   // Whether the object existed before the uncommitted change.
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
-  // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
+  // To roll DDL back to a savepoint, keep the earlier Catalog.
   CatalogChange GetUncommittedChange() const;
+  // These three serve change_conflicts.h. A visitor gets an object before and after a change, or
+  // null where this database lacks it.
+  using ObjectVisitor = absl::FunctionRef<void(const CatalogObject*, const CatalogObject*)>;
+  void VisitUncommittedObjects(ObjectVisitor visit) const;
+  // Visits this database's objects that the committed catalog `newer` has changed. Returns false if
+  // one of them is also in the uncommitted change.
+  bool VisitConcurrentObjects(const Catalog& newer, ObjectVisitor visit) const;
+  // Returns a copy that has those objects of `newer`, and its version.
+  std::shared_ptr<const Catalog> Rebase(const Catalog& newer) const;
   // Like the uncommitted change, it lasts until the next Decode().
   LoggedWriteState GetLoggedWriteState(ObjectId table_id) const {
     return logged_write_states_.FindOrDefault(table_id);
@@ -224,6 +235,8 @@ class Catalog {
   ObjectId database_id_ = kDatabaseId;
   // The uncommitted change.
   PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
+  // What those definitions replace. It is null for a new object.
+  PersistentMap<ObjectId, std::shared_ptr<const Entry>> committed_entries_;
   PersistentSet<StorageId> dropped_storage_ids_;
   PersistentSet<ObjectId> consumed_table_ids_;
   PersistentSet<ObjectId> compatible_table_ids_;

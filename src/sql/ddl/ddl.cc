@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl.h"
 
+#include "sql/catalog/change_conflicts.h"
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
 #include "txn/standby_marker.h"
@@ -107,9 +108,9 @@ Task<Result<CatalogPointer>> GetNewestCatalog(const TransactionService& service,
                                               Transaction& transaction, CatalogPointer catalog) {
   const CatalogImage& image = *service.GetCachedCatalog();
   if (image.version == catalog->GetVersion()) co_return catalog;
-  if (catalog->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
-  CO_RETURN_IF_ERROR(co_await transaction.RunComputation(DecodeCatalog(image, catalog)));
-  co_return catalog;
+  CatalogPointer newest = catalog;
+  CO_RETURN_IF_ERROR(co_await transaction.RunComputation(DecodeCatalog(image, newest)));
+  co_return RebaseChange(*catalog, std::move(newest));
 }
 
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {

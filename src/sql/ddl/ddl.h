@@ -67,7 +67,7 @@ struct DdlResult {
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context);
 
 // Returns the newest catalog that `service` has received, which is `catalog` itself unless that is
-// outdated. Fails with 40001 if it is outdated and has an uncommitted change.
+// outdated. It keeps the uncommitted change, and fails with 40001 if that conflicts.
 Task<Result<std::shared_ptr<const Catalog>>> GetNewestCatalog(
     const TransactionService& service, Transaction& transaction,
     std::shared_ptr<const Catalog> catalog);

@@ -183,7 +183,8 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
     CO_RETURN_IF_ERROR(co_await transaction.TakeLatestSnapshot());
     // Otherwise that snapshot may have rows of a later definition.
     for (const ObjectId id : work.scanned_table_ids) {
-      if (!context.service.GetCachedCatalog()->HasChangedSince(id, work.catalog->GetVersion()))
+      if (!work.catalog->IsCommitted(id) ||
+          !context.service.GetCachedCatalog()->HasChangedSince(id, work.catalog->GetVersion()))
         continue;
       co_return MakeConcurrentSchemaChangeError();
     }

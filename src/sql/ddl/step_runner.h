@@ -2,6 +2,7 @@
 
 // Internal to DDL.
 
+#include "sql/catalog/change_conflicts.h"
 #include "sql/ddl/ddl_steps.h"
 #include "txn/standby_marker.h"
 
@@ -55,7 +56,7 @@ class StepRunner {
     CO_RETURN_IF_ERROR(
         co_await transaction->RunComputation(DecodeCatalog(*transaction->GetCatalog(), catalog_)));
     CO_RETURN_IF_ERROR(co_await step(*transaction, catalog_));
-    transaction->SetCatalogChange(catalog_->GetUncommittedChange());
+    transaction->SetCatalogChange(MakeCommittableChange(*catalog_));
     co_return Status();
   }
 

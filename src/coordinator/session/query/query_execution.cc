@@ -9,6 +9,7 @@
 #include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
+#include "sql/catalog/change_conflicts.h"
 #include "sql/catalog/grants.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
@@ -337,11 +338,13 @@ Task<Status> PinBindCatalog(SessionState& session, Portal& portal) {
   std::shared_ptr<const sql::Catalog> catalog = portal.bind_visibility->catalog;
   if (catalog == block.GetCatalog() || !block.GetCatalog()->HasUncommittedChange())
     co_return Status();
-  // The snapshot has moved before the transaction's first DDL.
+  // The snapshot has moved since the Bind.
   if (catalog->GetVersion() != block.GetCatalog()->GetVersion()) {
     CO_ASSIGN_OR_RETURN(
         catalog, co_await session.interrupter.RunInterruptibly(
                      block.GetCatalogCache().LoadCatalog(block.GetTransaction().GetCatalog())));
+    CO_ASSIGN_OR_RETURN(catalog,
+                        sql::RebaseChange(*portal.bind_visibility->catalog, std::move(catalog)));
   }
   portal.prepared = std::make_shared<PreparedStatement>(
       PreparedStatement{.statement = portal.prepared->statement,

@@ -122,12 +122,14 @@ void TransactionBlock::RoutineScope::Separate() {
   if (!std::exchange(can_separate_, false)) return;
   catalog_ = block_.catalog_;
   snapshot_use_ = block_.snapshot_use_;
+  ++block_.routine_scope_count_;
   block_.transaction_->PushRoutineScope();
   block_.is_snapshot_shared_ = false;
 }
 
 TransactionBlock::RoutineScope::~RoutineScope() {
   if (catalog_ == nullptr) return;
+  --block_.routine_scope_count_;
   block_.transaction_->PopRoutineScope();
   block_.snapshot_use_ = snapshot_use_;
   if (std::exchange(block_.catalog_, catalog_) == catalog_) return;

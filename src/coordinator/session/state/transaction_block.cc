@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "coordinator/session/host/audit_log.h"
+#include "sql/catalog/change_conflicts.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/executor/triggers.h"
 
@@ -15,10 +16,24 @@ bool MayDependOnCatalog(const Status& error) {
   return code.starts_with("42") || code.starts_with("3F") || code.starts_with("22");
 }
 
-Task<Status> DecodeCatalog(CatalogCache* cache, std::shared_ptr<const sql::Catalog>* catalog,
-                           std::shared_ptr<const CatalogImage> image) {
-  CO_ASSIGN_OR_RETURN(*catalog, co_await cache->LoadCatalog(std::move(image)));
-  co_return Status();
+// Each takes time in proportion to its uncommitted change.
+constexpr size_t kMaxRebasedCatalogCount = 64;
+
+struct CatalogMove {
+  std::vector<std::shared_ptr<const sql::Catalog>> edited_catalogs;
+  std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
+  bool has_conflict = false;
+};
+
+Task<Status> PrepareCatalogMove(CatalogCache* cache, CatalogMove* move,
+                                std::shared_ptr<const CatalogImage> image) {
+  if (!move->edited_catalogs.empty() && image->version == move->edited_catalogs[0]->GetVersion())
+    co_return Status();
+  CO_ASSIGN_OR_RETURN(move->new_catalog, co_await cache->LoadCatalog(std::move(image)));
+  move->has_conflict = !std::ranges::all_of(move->edited_catalogs, [&](const auto& catalog) {
+    return sql::CanRebase(*catalog, *move->new_catalog);
+  });
+  co_return move->has_conflict ? MakeConcurrentSchemaChangeError() : Status();
 }
 
 void AuditCommit(SessionHost& host, TransactionId id, const Status& outcome) {
@@ -192,25 +207,51 @@ void TransactionBlock::DiscardProvisionalTransaction() {
   transaction_.reset();
 }
 
+std::vector<std::shared_ptr<const sql::Catalog>> TransactionBlock::ListEditedCatalogs() const {
+  if (!catalog_->HasUncommittedChange()) return {};
+  std::vector<std::shared_ptr<const sql::Catalog>> catalogs = {catalog_};
+  for (const Savepoint& savepoint : savepoints_) {
+    if (savepoint.catalog != nullptr && savepoint.catalog != catalogs.back() &&
+        savepoint.catalog->HasUncommittedChange())
+      catalogs.push_back(savepoint.catalog);
+  }
+  return catalogs;
+}
+
 Task<Status> TransactionBlock::ConfirmSnapshot() {
   const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
+  CatalogMove move{.edited_catalogs = ListEditedCatalogs()};
+  const bool has_change = !move.edited_catalogs.empty();
+  // The end of a routine's scope restores its caller's catalog, also in the savepoints.
   const bool keeps_catalog =
-      catalog_->HasUncommittedChange() || (IsOneShot() && HasUnconfirmedSnapshot());
+      (IsOneShot() && HasUnconfirmedSnapshot()) ||
+      (has_change &&
+       (routine_scope_count_ > 0 || move.edited_catalogs.size() > kMaxRebasedCatalogCount));
   // Savepoints survive an interrupt, so the snapshot must not move until its catalog is decoded.
-  std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
   Transaction::CatalogLoader load_catalog;
-  if (HasSavepoints())
-    load_catalog = std::bind_front(DecodeCatalog, &GetCatalogCache(), &new_catalog);
-  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
+  if (HasSavepoints() || has_change)
+    load_catalog = std::bind_front(PrepareCatalogMove, &GetCatalogCache(), &move);
+  Status status = co_await interrupter_.RunInterruptibly(
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
-                    : transaction_->ConfirmSnapshot(std::move(load_catalog))));
+                    : transaction_->ConfirmSnapshot(std::move(load_catalog)));
+  // This fails the attempt in the way that its retry expects.
+  if (move.has_conflict)
+    status = co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshotAndCatalog());
+  CO_RETURN_IF_ERROR(status);
   snapshot_input_position_ = connection_.GetInputEndPosition();
   if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
-    if (Status status = co_await LoadCatalog(); !status.IsOk()) {
+    if (status = co_await LoadCatalog(); !status.IsOk()) {
       transaction_->Abort();  // A savepoint would restore the previous catalog.
       co_return status;
     }
-    for (Savepoint& savepoint : savepoints_) savepoint.catalog = catalog_;
+    std::map<const sql::Catalog*, std::shared_ptr<const sql::Catalog>> rebased_catalogs;
+    for (const auto& edited : move.edited_catalogs)
+      rebased_catalogs[edited.get()] = edited->Rebase(*catalog_);
+    for (Savepoint& savepoint : savepoints_) {
+      const auto rebased = rebased_catalogs.find(savepoint.catalog.get());
+      savepoint.catalog = rebased != rebased_catalogs.end() ? rebased->second : catalog_;
+    }
+    if (has_change) catalog_ = rebased_catalogs[move.edited_catalogs[0].get()];
   }
   co_return interrupter_.GetReason();
 }
@@ -382,7 +423,7 @@ Task<Status> TransactionBlock::Commit() {
   if (HasSnapshot()) {
     CO_RETURN_IF_ERROR(AddDefinitionsToCommit());
     if (catalog_->HasUncommittedChange()) {
-      transaction_->SetCatalogChange(catalog_->GetUncommittedChange());
+      transaction_->SetCatalogChange(sql::MakeCommittableChange(*catalog_));
     }
     const auto measurement = stage_clock_.MeasureStage(kPrepareStage);
     is_committing_ = true;

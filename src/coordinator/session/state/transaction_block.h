@@ -325,6 +325,8 @@ class TransactionBlock {
   void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
+  // `catalog_` and the savepoints' catalogs, if they have uncommitted DDL.
+  std::vector<std::shared_ptr<const sql::Catalog>> ListEditedCatalogs() const;
   // Takes a new statement snapshot if HasOutdatedCatalog().
   Task<Status> UpdateCatalog();
   // Removes the later savepoints.
@@ -372,6 +374,7 @@ class TransactionBlock {
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
 
   bool is_snapshot_shared_ = false;
+  int routine_scope_count_ = 0;  // Those with a snapshot of their own.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
   bool has_locking_statement_ = false;

@@ -1,0 +1,49 @@
+# Moving a running PostgreSQL database in
+
+A model-run trial found no way into 0.5.0 without a long stop. Its own serial applier reached 1,200 transactions/s and could not resume.
+[The module's README](../src/migrate/README.md) has the invariants.
+
+## Applying the stream
+
+| Option | Verdict |
+|---|---|
+| One target transaction for each source transaction, in order | A commit takes about 5 ms, so 200/s without pipelining. Not built |
+| The same in parallel, ordered by row dependencies | Each transfer stays whole, but a snapshot can have a later transaction without an earlier one, and the position becomes a set. Not built |
+| Net changes of many transactions, in one statement for each table | 20,000 rows took 100 ms on one connection, and their commit 6 ms. A hot account costs one write for each batch |
+| Those batches on several connections, committed in order | Chosen. The rows that an uncommitted batch also has wait for its commit, and all others do not |
+
+`UPDATE ... FROM unnest()` took 100 ms and `INSERT ... ON CONFLICT` 125 ms for the same 20,000 rows. Only the first reports a missing row.
+
+Old values of secondary unique keys are not in the stream, so their dependencies cannot be computed. A batch that fails is repeated alone instead.
+
+## The copy
+
+The whole schema exists before the rows, with foreign keys, and the copy runs under `session_replication_role = replica`. That saves the rewrite of each `ADD PRIMARY KEY` and all validation.
+A snapshot does not survive its exporter, so a restart repeats the unfinished tables. Resuming within a table would need key ranges with their own positions, and updates that cross them.
+
+## Other decisions
+
+- **libpq is loaded with `dlopen`,** as libcurl is. `pgclient` lacks MD5, client certificates, Unix sockets and replication connections, and the binary must start without libpq.
+- **`verify` and `cutover` take the stream over** from `run`, in place of a protocol between processes. The price is that PostgreSQL decodes again from `restart_lsn`: the lag rose to 2 s once. The cutover pays that before it pauses writes.
+- **The fence is a statement trigger.** `default_transaction_read_only` is only a default, and `CONNECTION LIMIT` ends reads too. One `LOCK TABLE` of all tables can deadlock with the application.
+- **The stream back is PostgreSQL's own subscription.** It is serial, and was not measured.
+
+## What failed
+
+- The first `verify` repeated everything if the source had truncated one table since the snapshot, and never finished beside four truncations a second. It now keeps the other results, and reads such a table first. The copy had the same fault.
+- PostgreSQL's subscriber cannot apply a `TRUNCATE` of a table that a partitioned one references, because the message names only partitions. `publish_via_partition_root` would fix that, and silently drop the truncation of one partition. The error is the lesser harm.
+- The change feed exists only in a cluster's first database, so another target has no stream back.
+
+## Measurements
+
+`benchmarks/migration.py`, with 4 million accounts. The source and its clients had 8 cores, and the target's 4 groups of 3 members and the tools another 8.
+
+| Step | Result |
+|---|---|
+| Schema and copy, 4.8 million rows, alternating | 4.2, 3.9, 4.2 s. `pg_dump -j8` without compression and `pg_restore -j8`: 4.7, 4.7, 4.5 s. The goal of twice as fast is missed, and the copy was not profiled |
+| Stream, 64 clients in a closed loop | The source ran 39,400 transactions/s alone and 35,000 beside the stream. The lag was 0.10 s at the median, and at most 0.13 s |
+| Cutover under that load | 0.75 s, after a lag of 2.0 s at the takeover |
+| Cutover of 304 tables with identity columns, on an overloaded machine | 2.7 s. Moving back took 12 s while each fence was a commit, and was not timed again |
+
+A table without a key is scanned by each batch that updates or deletes in it. With rows of 6 KB, the test's ledger fell behind at about 300 transactions/s on an overloaded machine, and the cutover then never ended.
+It now fails after three growing rounds, and the test's load is bounded.
