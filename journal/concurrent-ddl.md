@@ -10,6 +10,8 @@ In 0.5.0, any DDL commit aborted every other open transaction with DDL, in all d
 
 Three checks took a table that is absent from the newest catalog for a dropped one. They had never met a table that the transaction itself had created, because any newer catalog had doomed it anyway.
 
+A model-run review found one more rule that had relied on the abort: each change checked the catalog's size limit only in its own catalog, so three concurrent ones could exceed the 256 MiB message that starts a coordinator. They now conflict.
+
 `DROP`, `RENAME`, `GRANT`, views and functions still conflict with all DDL of their database. `DROP TABLE` would need a key for each referenced object.
 
 `pg_restore` of 7 tables with 1.4 million rows, into 4 groups of 3 members on 8 cores, while the rest of the machine was overloaded:

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "txn/catalog_limit.h"
+
 namespace snapshard::manager {
 namespace {
 
@@ -39,6 +41,12 @@ struct StoredCatalog {
   SNAPSHARD_ADDED_FIELDS(sequence_positions, AddedIn<6>(key_versions),
                          AddedIn<6>(keys_start_version))
 };
+
+size_t ComputeDefinitionSize(const CatalogChange& change) {
+  size_t size = 0;
+  for (const auto& [id, bytes] : change.definitions) size += bytes ? bytes->size() : 0;
+  return size;
+}
 
 }  // namespace
 
@@ -91,6 +99,7 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
 bool CatalogState::HasConflict(const CatalogChange& change, SnapshotVersion base_version) const {
   if (change.written_keys.empty() || key_versions_.empty() || keys_start_version_ > base_version)
     return true;
+  if (definition_size_ + ComputeDefinitionSize(change) > kMaxCatalogSize) return true;
   const auto is_written = [&](uint64_t key) {
     const auto entry = key_versions_.find(key);
     return entry != key_versions_.end() && entry->second > base_version;
@@ -128,6 +137,7 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
     if (const auto replaced = image_.definitions.FindOrDefault(object_id))
       replaced_size += replaced->bytes.size();
   }
+  definition_size_ += ComputeDefinitionSize(change) - replaced_size;
   recent_images_.push_front(image_);
   while (recent_images_.size() > kRecentImageCount ||
          std::reduce(std::next(replaced_sizes_.begin()), replaced_sizes_.end()) >
@@ -220,6 +230,7 @@ void CatalogState::DecodeFrom(Decoder& decoder) {
   image_.version = stored.version;
   for (const auto& [id, bytes] : stored.definitions) {
     const StoredObjectVersions& versions = object_versions[id];
+    definition_size_ += bytes.size();
     image_.definitions.Set(
         id, std::make_shared<StoredDefinition>(StoredDefinition{
                 versions.definition, std::string(bytes), versions.incompatible_change}));

@@ -74,6 +74,7 @@ class CatalogState {
   void RecordWrittenKeys(const CatalogChange& change, SnapshotVersion version);
 
   CatalogImage image_;
+  size_t definition_size_ = 0;  // The bytes of all definitions of `image_`.
   HashMap<ObjectId, SnapshotVersion> last_use_versions_;         // Has each object of `image_`.
   absl::btree_set<session_protocol::TableUse> uses_by_version_;  // An index of the above.
   HashMap<ObjectId, uint64_t> counters_;

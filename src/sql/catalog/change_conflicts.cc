@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/cluster_version.h"
+#include "txn/catalog_limit.h"
 
 namespace snapshard::sql {
 namespace {
@@ -21,8 +22,9 @@ const Definition* GetIf(const CatalogObject* object) {
 bool IsExtensionOf(const TableDefinition& table, const TableDefinition& old) {
   const auto get_access = [](const TableDefinition& definition) {
     return std::tuple(definition.schema_id, definition.name, definition.owner, definition.grants,
-                      definition.has_row_security, definition.forces_row_security,
-                      Encode(definition.policies), Encode(definition.query));
+                      definition.column_grants, definition.has_row_security,
+                      definition.forces_row_security, Encode(definition.policies),
+                      Encode(definition.query));
   };
   const auto is_same_column = [](const ColumnDefinition& left, const ColumnDefinition& right) {
     return left.name == right.name && left.type == right.type &&
@@ -125,6 +127,7 @@ CatalogChange MakeCommittableChange(const Catalog& catalog) {
 
 bool CanRebase(const Catalog& catalog, const Catalog& newer) {
   if (!catalog.HasUncommittedChange() || catalog.GetVersion() == newer.GetVersion()) return true;
+  if (newer.GetEncodedSize() + catalog.ComputeUnsharedSize(nullptr) > kMaxCatalogSize) return false;
   ChangeProfile others(catalog.GetDatabaseId());
   if (!catalog.VisitConcurrentObjects(newer, std::bind_front(&ChangeProfile::AddObject, &others)))
     return false;

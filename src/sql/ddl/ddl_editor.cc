@@ -11,15 +11,13 @@
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
+#include "txn/catalog_limit.h"
 
 namespace snapshard::sql {
 namespace {
 
 constexpr size_t kObjectCost = 10'000;     // For AddWork(): to store or drop one definition.
 constexpr int64_t kDecodedSizeFactor = 2;  // Relative to the encoded size of a definition.
-// The manager sends the whole catalog to a new coordinator in one message, of at most 256 MiB. It
-// rejects a change of any but the newest catalog, so concurrent DDL cannot exceed the limit either.
-constexpr size_t kMaxCatalogSize = size_t{128} << 20;
 
 // Shortens the longer part first, as PostgreSQL does.
 std::string JoinName(std::string_view table, std::string_view detail, std::string_view suffix) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "txn/catalog_limit.h"
+
 namespace snapshard::manager {
 namespace {
 
@@ -40,6 +42,19 @@ TEST(CatalogStateTest, ValidatesAChangeByItsKeys) {
     EXPECT_EQ(state.ApplyCommit(test_case.second, 4).has_value(), test_case.is_rejected)
         << test_case.name;
   }
+}
+
+TEST(CatalogStateTest, ConcurrentChangesDoNotExceedTheSizeLimitTogether) {
+  const auto make_large_commit = [](ObjectId id) -> session_protocol::Commit {
+    return {.base_version = 1,
+            .catalog_change = std::make_shared<CatalogChange>(
+                CatalogChange{.definitions = {{id, std::string(kMaxCatalogSize / 2 + 1, 'x')}},
+                              .written_keys = {id}})};
+  };
+  CatalogState state;
+  ASSERT_FALSE(state.ApplyCommit(make_large_commit(1), 2));
+  EXPECT_TRUE(state.ApplyCommit(make_large_commit(2), 3));
+  EXPECT_FALSE(state.ApplyCommit(MakeCommit(3, {}, {3}), 3));
 }
 
 }  // namespace
