@@ -124,7 +124,10 @@ Status WritePlan(const Plan& plan, const Path& file) {
       "reverse_connection = {}\n",
       FormatString(plan.source_url), fmt::join(targets, ",\n  "),
       FormatString(plan.reverse_connection_string));
-  for (const auto& [statement, entry] : plan.unsupported_statements) {
+  std::vector<std::pair<std::string, Plan::UnsupportedStatement>> statements(
+      plan.unsupported_statements.begin(), plan.unsupported_statements.end());
+  std::ranges::sort(statements, {}, [](const auto& statement) { return statement.second.index; });
+  for (const auto& [statement, entry] : statements) {
     text += fmt::format("\n[[unsupported]]\nstatement = {}\nerror = {}\n", FormatString(statement),
                         FormatString(entry.error));
     text += entry.replacement

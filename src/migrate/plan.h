@@ -19,6 +19,7 @@ struct Plan {
   struct UnsupportedStatement {
     std::string error;
     std::optional<std::string> replacement;  // An empty one omits the statement.
+    size_t index = 0;  // The file lists them in this order, in which they run.
   };
 
   std::string source_url;

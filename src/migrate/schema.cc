@@ -80,6 +80,10 @@ Result<std::vector<std::string>> TrySchema(Migration& migration) {
     if (IsTransient(status)) return status;
     if (!status.IsOk()) errors.push_back(status.GetError().message);
   }
+  for (size_t index = 0; index < statements.size(); ++index) {
+    if (const auto entry = unsupported.find(statements[index]); entry != unsupported.end())
+      entry->second.index = index;
+  }
   migration.plan.unsupported_statements = std::move(unsupported);
   RETURN_IF_ERROR(target.Execute("ROLLBACK"));
   return errors;

@@ -372,6 +372,7 @@ def test_assess_lists_problems_and_proposes_distributions(migration):
         "public.currencies": "REPLICATION", "public.accounts": "HASH (id)",
         "public.entries": "HASH (account_id)",
         "public.sessions": "HASH (token)", "public.periods": "HASH (id)"}
+    assert plan["unsupported"][0]["statement"].startswith("CREATE TABLE public.periods")
     assert "the plan has no replacement" in migration.run("run", check=False).stderr
 
     migration.query_source("ALTER TABLE cache SET LOGGED")
