@@ -55,22 +55,23 @@ struct Overload {
 };
 
 constexpr Overload kOverloads[] = {
-    {"age", 1, kXid},      {"array_to_json", 2},        {"isfinite", 1, kInterval},
-    {"length", 2, kBytea}, {"like_escape", 2, kBytea},  {"pg_get_viewdef", 2},
-    {"pg_promote", 1},     {"pg_terminate_backend", 2}, {"regexp_count", 3},
-    {"regexp_replace", 4}, {"regexp_substr", 3},        {"row_to_json", 2}};
+    {"age", 1, kXid},       {"array_to_json", 2},        {"isfinite", 1, kInterval},
+    {"length", 2, kBytea},  {"like_escape", 2, kBytea},  {"pg_get_viewdef", 2},
+    {"pg_promote", 1},      {"pg_terminate_backend", 2}, {"regexp_count", 3},
+    {"regexp_replace", 4},  {"regexp_substr", 3},        {"row_to_json", 2},
+    {"pg_lsn", 1, kNumeric}};
 
 constexpr std::string_view kCatalogRelationNames =
     "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "
     "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
-    "pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_policies "
+    "pg_ident_file_mappings pg_largeobject pg_parameter_acl "
     "pg_prepared_statements pg_prepared_xacts pg_replication_origin "
     "pg_replication_origin_status pg_rules pg_seclabel pg_shadow pg_shdepend "
     "pg_shdescription pg_shmem_allocations pg_stat_all_indexes pg_stat_all_tables "
-    "pg_stat_archiver pg_stat_bgwriter pg_stat_database pg_stat_database_conflicts pg_stat_gssapi "
+    "pg_stat_gssapi "
     "pg_stat_progress_analyze pg_stat_progress_basebackup pg_stat_progress_cluster "
     "pg_stat_progress_copy pg_stat_progress_create_index pg_stat_progress_vacuum "
-    "pg_stat_recovery_prefetch pg_stat_replication pg_stat_replication_slots pg_stat_slru "
+    "pg_stat_recovery_prefetch pg_stat_replication_slots pg_stat_slru "
     "pg_stat_ssl pg_stat_subscription pg_stat_subscription_stats pg_stat_sys_indexes "
     "pg_stat_sys_tables pg_stat_user_functions "
     "pg_stat_wal pg_stat_wal_receiver pg_stat_xact_all_tables pg_stat_xact_sys_tables "

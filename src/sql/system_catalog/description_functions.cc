@@ -111,6 +111,9 @@ std::string GetRoleName(int64_t id, const FunctionCall& call) {
   return role != nullptr ? role->name : fmt::format("unknown (OID={})", id);
 }
 
+// The only tablespace is the default one, which has no location.
+std::string GetTablespaceLocation(int64_t /*id*/) { return {}; }
+
 std::optional<bool> IsRelationVisible(int64_t id, const FunctionCall& call) {
   const Relation relation = FindRelation(call, id);
   if (!relation.Exists()) return std::nullopt;
@@ -383,6 +386,7 @@ void AddCatalogReaders(FunctionSet& set) {
   set.Add<DescribeView>("pg_get_viewdef", {kRegclass, kBool}, kText);
   set.Add<FormatTypeName>("format_type", {kOid, kInt4}, kText).AcceptNulls();
   set.Add<IsTypeVisible>("pg_type_is_visible", {kOid}, kBool);
+  set.Add<GetTablespaceLocation>("pg_tablespace_location", {kOid}, kText);
   set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
   set.Add<GetDefaultAccessList>("acldefault", {kChar, kOid}, Type::ArrayOf(kAclItem));
   set.Add<IsCollationVisible>("pg_collation_is_visible", {kOid}, kBool);

@@ -59,7 +59,8 @@ constexpr SystemViewDefinition kViews[] = {
        FROM pg_namespace WHERE has_schema_privilege(oid, 'usage, create'))"},
     {kInformationSchemaId, "tables", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-              (CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END)::varchar AS table_type,
+              (CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'v' THEN 'VIEW'
+                    ELSE 'BASE TABLE' END)::varchar AS table_type,
               NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
               NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
               NULL::name AS user_defined_type_name,
@@ -204,6 +205,48 @@ constexpr SystemViewDefinition kViews[] = {
        FROM pg_publication p, LATERAL pg_get_publication_tables(p.pubname) t,
             pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
        WHERE c.oid = t.relid)"},
+    {kSystemSchemaId, "pg_policies", R"(
+       SELECT n.nspname AS schemaname, c.relname AS tablename, p.polname AS policyname,
+              CASE WHEN p.polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,
+              CASE WHEN 0 = ANY (p.polroles) THEN '{public}'::name[]
+                   ELSE ARRAY(SELECT rolname FROM pg_roles r WHERE r.oid = ANY (p.polroles) ORDER BY 1)
+              END AS roles,
+              CASE p.polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE'
+                            WHEN 'd' THEN 'DELETE' ELSE 'ALL' END AS cmd,
+              pg_get_expr(p.polqual, p.polrelid) AS qual,
+              pg_get_expr(p.polwithcheck, p.polrelid) AS with_check
+       FROM pg_policy p JOIN pg_class c ON c.oid = p.polrelid
+       JOIN pg_namespace n ON n.oid = c.relnamespace)"},
+    // For monitoring agents. NULL is not counted, and 0 counts an event that a cluster never has.
+    {kSystemSchemaId, "pg_stat_database", R"(
+       SELECT d.oid AS datid, d.datname, count(a.pid)::int AS numbackends,
+              NULL::int8 AS xact_commit, NULL::int8 AS xact_rollback, NULL::int8 AS blks_read,
+              NULL::int8 AS blks_hit, NULL::int8 AS tup_returned, NULL::int8 AS tup_fetched,
+              NULL::int8 AS tup_inserted, NULL::int8 AS tup_updated, NULL::int8 AS tup_deleted,
+              0::int8 AS conflicts, NULL::int8 AS temp_files, NULL::int8 AS temp_bytes,
+              NULL::int8 AS deadlocks, NULL::float8 AS blk_read_time, NULL::float8 AS blk_write_time,
+              NULL::timestamptz AS stats_reset
+       FROM pg_database d LEFT JOIN pg_stat_activity a ON a.datid = d.oid GROUP BY 1, 2)"},
+    {kSystemSchemaId, "pg_stat_database_conflicts", R"(
+       SELECT oid AS datid, datname, 0::int8 AS confl_tablespace, 0::int8 AS confl_lock,
+              NULL::int8 AS confl_snapshot, 0::int8 AS confl_bufferpin, 0::int8 AS confl_deadlock
+       FROM pg_database)"},
+    {kSystemSchemaId, "pg_stat_bgwriter", R"(
+       SELECT 0::int8 AS checkpoints_timed, 0::int8 AS checkpoints_req,
+              0::float8 AS checkpoint_write_time, 0::float8 AS checkpoint_sync_time,
+              0::int8 AS buffers_checkpoint, 0::int8 AS buffers_clean, 0::int8 AS maxwritten_clean,
+              0::int8 AS buffers_backend, 0::int8 AS buffers_backend_fsync, 0::int8 AS buffers_alloc,
+              'epoch'::timestamptz AS stats_reset)"},
+    {kSystemSchemaId, "pg_stat_archiver", R"(
+       SELECT NULL::int8 AS archived_count, NULL::text AS last_archived_wal,
+              NULL::timestamptz AS last_archived_time, NULL::int8 AS failed_count,
+              NULL::text AS last_failed_wal, NULL::timestamptz AS last_failed_time,
+              NULL::timestamptz AS stats_reset)"},
+    {kSystemSchemaId, "pg_stat_replication", R"(
+       SELECT a.pid, a.usename, a.application_name, a.client_addr, a.client_port, a.backend_start,
+              'streaming'::text AS state, s.confirmed_flush_lsn AS flush_lsn,
+              s.confirmed_flush_lsn AS replay_lsn, 'async'::text AS sync_state
+       FROM pg_replication_slots s JOIN pg_stat_activity a ON a.pid = s.active_pid)"},
 };
 
 }  // namespace

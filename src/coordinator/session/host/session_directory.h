@@ -58,10 +58,12 @@ struct SessionActivity {
   std::optional<TransactionId> transaction_id;
   std::optional<TransactionId> xmin;
   std::vector<GlobalLockDescription> locks;
+  std::optional<TransactionId> first_attempt_id;  // As in GroupActivity::LockWait.
 
   SNAPSHARD_FIELDS(process_id, database, user, application_name, client_address, state, query,
                    session_start, transaction_start, query_start, state_change, transaction_id,
                    xmin, locks)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(first_attempt_id))
 };
 
 struct Notification {

@@ -154,6 +154,8 @@ class SessionState final : public sql::FunctionHost,
   PreparedStatements prepared_statements;
   Condition refill_progress{host.GetLoop()};  // For PortalRows::StartRefill().
   Portals portals;
+  // For pg_blocking_pids(): a timestamp, and the blockers of each process at that time.
+  std::pair<int64_t, std::map<int32_t, std::set<int32_t>>> blocker_cache;
   SessionLocks advisory_locks;
   // The part of their counts that the running statement has added.
   std::map<SessionLocks::key_type, uint64_t> statement_lock_counts;

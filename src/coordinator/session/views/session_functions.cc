@@ -8,6 +8,7 @@
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/access_views.h"
+#include "coordinator/session/views/session_waits.h"
 #include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/standby_functions.h"
 #include "coordinator/session/views/statement_views.h"
@@ -241,6 +242,11 @@ void RegisterSessionFunctions() {
                           {"schema_name", TypeId::kText},
                           {"object_identity", TypeId::kText},
                           {"in_extension", TypeId::kBool}}},
+      {"pg_blocking_pids",
+       {TypeId::kInt4},
+       sql::Type::ArrayOf(TypeId::kInt4),
+       ListBlockingProcesses,
+       kVolatile},
       {"pg_backend_pid", {}, TypeId::kInt4, GetProcessId, kStable},
       {"version", {}, TypeId::kText, GetVersion, kStable},
       {"current_setting", {TypeId::kText}, TypeId::kText, GetSetting, kStable},

@@ -92,6 +92,11 @@ Task<Result<Value>> GetCurrentLsn(const FunctionCall& call) {
   co_return Value::FromString(FormatLsn(reply.end_lsn));
 }
 
+Result<Value> NormalizeLsn(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(const Lsn lsn, ParseLsn(call[0].AsString()));
+  return Value::FromString(FormatLsn(lsn));
+}
+
 Result<Value> SubtractLsns(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const Lsn left, ParseLsn(call[0].AsString()));
   ASSIGN_OR_RETURN(const Lsn right, ParseLsn(call[1].AsString()));
@@ -144,6 +149,7 @@ std::vector<sql::FunctionDefinition> DefineSlotFunctions() {
       {"pg_current_wal_flush_lsn", {}, kText, GetCurrentLsn, kVolatile},
       {"pg_last_wal_receive_lsn", {}, kText, GetRecoveryLsn, kVolatile},
       {"pg_last_wal_replay_lsn", {}, kText, GetRecoveryLsn, kVolatile},
+      {"pg_lsn", {kText}, kText, NormalizeLsn, sql::Volatility::kStable},
       {"pg_wal_lsn_diff", {kText, kText}, kInt8, SubtractLsns, sql::Volatility::kStable}};
 }
 

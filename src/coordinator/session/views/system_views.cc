@@ -1,10 +1,13 @@
 #include "coordinator/session/views/system_views.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/access_views.h"
 #include "coordinator/session/views/operator_views.h"
+#include "coordinator/session/views/session_waits.h"
 #include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/statement_views.h"
 #include "net/address.h"
@@ -47,10 +50,23 @@ Task<Result<SessionReply>> ListSessions(SessionState& session) {
   co_return reply;
 }
 
+// Returns NULL if the session's catalog lacks that database.
+Value FindDatabaseId(SessionState& session, std::string_view name) {
+  if (name == session.host.GetOptions().database_name) return Value::FromInteger(sql::kDatabaseId);
+  for (const sql::DatabaseDefinition* database : sql::ListDatabases(session.GetCatalog())) {
+    if (database->name == name) return Value::FromInteger(database->id);
+  }
+  return {};
+}
+
 Task<Result<Rows>> ReadActivity(SessionState& session) {
   CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await ListSessions(session));
+  CO_ASSIGN_OR_RETURN(auto waits, co_await CollectWaits(session, reply.sessions));
   Rows rows;
   for (const SessionActivity& activity : reply.sessions) {
+    const bool is_idle = activity.state.starts_with("idle");
+    const std::string_view lock_event =
+        activity.state == "active" ? waits[activity.process_id].event : "";
     const NodeId coordinator{
         .role = NodeRole::kCoordinator,
         .index = SessionAddress::FromProcessId(activity.process_id).coordinator_index};
@@ -66,7 +82,12 @@ Task<Result<Rows>> ReadActivity(SessionState& session) {
                     MakeNullableInteger(activity.transaction_id),
                     MakeNullableInteger(activity.xmin), Value::FromString(activity.query),
                     MakeNullableText(activity.state.empty() ? "" : "client backend"),
-                    Value::FromString(coordinator.GetName())});
+                    Value::FromString(coordinator.GetName()),
+                    MakeNullableText(is_idle              ? "Client"
+                                     : lock_event.empty() ? ""
+                                                          : "Lock"),
+                    MakeNullableText(is_idle ? "ClientRead" : lock_event),
+                    FindDatabaseId(session, activity.database)});
   }
   co_return rows;
 }
@@ -91,16 +112,30 @@ Task<Result<Rows>> ReadLocks(SessionState& session) {
                       make_key_part(key.value >> 32), make_key_part(key.value),
                       make_key_part(key.kind == GlobalLockKey::Kind::kAdvisoryPair ? 2 : 1),
                       Value::FromInteger(activity.process_id), Value::FromString(mode_name),
-                      Value::FromBool(is_granted)});
+                      Value::FromBool(is_granted), FindDatabaseId(session, activity.database)});
     }
   }
   co_return rows;
 }
 
+// A setting is shown with its unit, so its type is that of its text.
+std::string_view GetSettingType(std::string_view name, std::string_view text) {
+  const auto get_type = [](std::string_view value) -> std::string_view {
+    int64_t number = 0;
+    if (value == "on" || value == "off") return "bool";
+    return absl::SimpleAtoi({value.data(), value.size()}, &number) ? "integer" : "string";
+  };
+  const VariableDefinition* definition = FindVariableDefinition(name);
+  return definition == nullptr || get_type(definition->default_text) == get_type(text)
+             ? get_type(text)
+             : "string";
+}
+
 Task<Result<Rows>> ReadSettings(SessionState& session) {
   Rows rows;
   for (const auto& [name, text] : ListVariables(session)) {
-    rows.push_back({Value::FromString(name), Value::FromString(text)});
+    rows.push_back({Value::FromString(name), Value::FromString(text), Value(),
+                    Value::FromString(""), Value::FromString(GetSettingType(name, text))});
   }
   co_return rows;
 }
@@ -131,7 +166,10 @@ std::vector<SystemView> DefineSystemViews() {
         {"backend_xmin", TypeId::kXid8},
         {"query", TypeId::kText},
         {"backend_type", TypeId::kText},
-        {"coordinator", TypeId::kText}},
+        {"coordinator", TypeId::kText},
+        {"wait_event_type", TypeId::kText},
+        {"wait_event", TypeId::kText},
+        {"datid", TypeId::kOid}},
        ReadActivity},
       {12290,
        "pg_locks",
@@ -142,9 +180,17 @@ std::vector<SystemView> DefineSystemViews() {
         {"objsubid", TypeId::kInt2},
         {"pid", TypeId::kInt4},
         {"mode", TypeId::kText},
-        {"granted", TypeId::kBool}},
+        {"granted", TypeId::kBool},
+        {"database", TypeId::kOid}},
        ReadLocks},
-      {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
+      {12201,
+       "pg_settings",
+       {{"name", TypeId::kText},
+        {"setting", TypeId::kText},
+        {"unit", TypeId::kText},
+        {"short_desc", TypeId::kText},
+        {"vartype", TypeId::kText}},
+       ReadSettings},
       {12291, "pg_cursors", {{"name", TypeId::kText}, {"is_holdable", TypeId::kBool}}, ReadCursors},
   };
   views.push_back(DefineStatementView());
