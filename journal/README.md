@@ -135,6 +135,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Backup at one snapshot, in parallel](backup.md)
 - [Moving a running PostgreSQL database in](migration.md)
 - [DDL on different tables](concurrent-ddl.md)
+- [Temporary tables outside the catalog](temporary-tables.md)
 - [Defaults for connections](connection-defaults.md)
 - [Fewer system calls and wake-ups](system-calls.md)
 - [The cluster version](cluster-version.md)

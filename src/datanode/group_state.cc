@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "datanode/storage_removal.h"
 #include "runtime/blocking_call.h"
 #include "storage/key_range.h"
 #include "storage/spill_key_list.h"
@@ -661,9 +662,8 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
       row_store_.AddCommits(job.write_sets, job.progress.retention.pinned_snapshots, *batch));
   AddSpills(job, *batch);
   for (const StoreEdit& edit : job.edits) RowStore::AddEdits(edit.rows, *batch);
-  for (const StorageId storage_id : job.dropped_storage_ids) {
-    RowStore::AddRangeRemoval(GetStorageRange(storage_id), *batch);
-  }
+  RETURN_IF_ERROR(AddStorageRemoval(job.dropped_storage_ids, job.write_sets,
+                                    !job.spills.empty() || !job.edits.empty(), *store_, *batch));
   if (std::ranges::any_of(job.edits, &StoreEdit::removes_all_rows))
     RowStore::AddRangeRemoval(GetFullRange(), *batch);
   for (const std::string& key : job.obsolete_prepare_keys) batch->Delete(Keyspace::kMetadata, key);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "txn/catalog_limit.h"
+#include "txn/temporary_ids.h"
 
 namespace snapshard::manager {
 namespace {
@@ -157,7 +158,7 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
       sequence_positions_.erase(object_id);
     }
   }
-  if (!change.dropped_storage_ids.empty()) dropped_storage_[version] = change.dropped_storage_ids;
+  for (const StorageId id : change.dropped_storage_ids) dropped_storage_[version].push_back(id);
 }
 
 uint64_t CatalogState::GetCounter(ObjectId counter_id) const {
@@ -197,8 +198,20 @@ void CatalogState::SetLastSequenceValue(ObjectId counter_id, int64_t value) {
   if (entry != sequence_positions_.end()) entry->second.last_value = value;
 }
 
+void CatalogState::DropTemporaryStorage(StorageId id, SnapshotVersion version) {
+  dropped_storage_[version].push_back(id);
+  dropped_temporary_ids_.insert(id);
+  sequence_positions_.erase(id);
+}
+
 void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
-  dropped_storage_.erase(dropped_storage_.begin(), dropped_storage_.upper_bound(through_version));
+  while (!dropped_storage_.empty() && dropped_storage_.begin()->first <= through_version) {
+    for (const StorageId id : dropped_storage_.begin()->second) {
+      // A draw that was interrupted can have arrived after the drop.
+      if (dropped_temporary_ids_.erase(id) > 0) sequence_positions_.erase(id);
+    }
+    dropped_storage_.erase(dropped_storage_.begin());
+  }
 }
 
 void CatalogState::EncodeTo(Encoder& encoder) const {
@@ -221,6 +234,10 @@ void CatalogState::DecodeFrom(Decoder& decoder) {
   keys_start_version_ = stored.keys_start_version;
   decoder.Read(counters_);
   decoder.Read(dropped_storage_);
+  for (const auto& [version, ids] : dropped_storage_) {
+    std::ranges::copy_if(ids, std::inserter(dropped_temporary_ids_, dropped_temporary_ids_.end()),
+                         IsTemporaryId);
+  }
   HashMap<ObjectId, StoredObjectVersions> object_versions;
   for (const StoredObjectVersions& object : stored.object_versions) {
     object_versions[object.id] = object;

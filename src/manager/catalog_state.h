@@ -50,6 +50,8 @@ class CatalogState {
   // The storage that each version dropped, until every group has removed it.
   using DroppedStorage = std::map<SnapshotVersion, std::vector<StorageId>>;
   const DroppedStorage& GetDroppedStorage() const { return dropped_storage_; }
+  // Whether GetDroppedStorage() has that temporary ID.
+  bool IsTemporaryStorageDropped(StorageId id) const { return dropped_temporary_ids_.contains(id); }
 
   // Records the table uses and DDL of `commit` at `version`, or changes nothing and returns why the
   // transaction must abort.
@@ -60,6 +62,8 @@ class CatalogState {
   // Returns the previous position, unless the operation is outdated and has no effect.
   std::optional<SequencePosition> ApplySequenceOperation(const SequenceOperation& operation);
   void SetLastSequenceValue(ObjectId counter_id, int64_t value);
+  // Also drops a sequence's position. `version` must be above every reported one.
+  void DropTemporaryStorage(StorageId id, SnapshotVersion version);
   void ForgetDroppedStorage(SnapshotVersion through_version);
 
   void EncodeTo(Encoder& encoder) const;
@@ -81,6 +85,7 @@ class CatalogState {
   // By counter ID. An entry replaces the one in `counters_`.
   HashMap<ObjectId, SequencePosition> sequence_positions_;
   DroppedStorage dropped_storage_;
+  absl::btree_set<StorageId> dropped_temporary_ids_;  // An index of the above.
   // The last change that has written each key. It covers all changes after `keys_start_version_`,
   // or none if it is empty.
   std::map<uint64_t, SnapshotVersion> key_versions_;

@@ -131,6 +131,13 @@ void GlobalLockTable::Acquire(Entry entry, const Context& context) {
   const LockSerial serial = next_serial_++;
   std::ranges::sort(entry.lock.request.keys);
   LockState& state = entry.status.state;
+  const auto is_used_temporary_id = [&](const GlobalLockKey& key) {
+    return key.kind == GlobalLockKey::Kind::kTemporaryId &&
+           (FindConflict(holders_, key, entry.lock.request.mode) ||
+            context.catalog.IsTemporaryStorageDropped(key.value));
+  };
+  if (std::ranges::any_of(entry.lock.request.keys, is_used_temporary_id))
+    state = LockState::kRefused;
   if (state == LockState::kQueued && entry.lock.is_implicit) state = LockState::kGranted;
   if (state == LockState::kQueued && HasConflict(serial, entry) && IsAwaited(entry.GetClient())) {
     entry.lock.obeys_queue_order = false;
@@ -189,6 +196,8 @@ void GlobalLockTable::Release(LockSerial serial, const Context& context, bool is
         !is_unused && !entry.is_unused) {
       releases_.Add(key, entry, context.version);
     }
+    if (key.kind == GlobalLockKey::Kind::kTemporaryId && entry.IsHolder())
+      released_temporary_ids_.push_back(key.value);
   }
   AdvanceQueues(entry, context);
 }

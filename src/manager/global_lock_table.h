@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "common/codec.h"
 #include "manager/catalog_state.h"
@@ -38,6 +39,10 @@ class GlobalLockTable {
   // Undoes MarkLockUnused.
   void RecordCommitRequest(TransactionId transaction_id);
   void RemoveSession(SessionId session_id, const Context& context);
+  // Follows each of the calls above, in the same step.
+  std::vector<ObjectId> TakeReleasedTemporaryIds() {
+    return std::exchange(released_temporary_ids_, {});
+  }
 
   // Whether another transaction holds a lock that excludes every use of one of the commit's tables.
   bool IsExcluded(const session_protocol::Commit& commit) const;
@@ -146,6 +151,7 @@ class GlobalLockTable {
   std::map<LockSerial, Entry> entries_;
   std::map<SessionId, session_protocol::LockOperationId> last_operation_ids_;
   ReleaseHistory releases_;
+  std::vector<ObjectId> released_temporary_ids_;
 
   // Derived from `entries_`.
   LockIndex holders_;

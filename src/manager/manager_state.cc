@@ -345,6 +345,8 @@ void ManagerState::UpdateLocks(const Step& step,
     return session_ids;
   };
   update({step.delta.finished_ids.empty() ? version_ : step.version, catalog_, list_live_sessions});
+  for (const ObjectId id : locks_.TakeReleasedTemporaryIds())
+    catalog_.DropTemporaryStorage(id, step.version);
 }
 
 void ManagerState::UpdateRetention(const Retention& report, Retention& retention) const {

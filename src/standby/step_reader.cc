@@ -1,6 +1,7 @@
 #include "standby/step_reader.h"
 
 #include "common/logging.h"
+#include "txn/temporary_ids.h"
 
 namespace snapshard::standby {
 namespace {
@@ -110,7 +111,7 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
           undecided_commits.try_emplace(commit.transaction_id, commit);
       }
       for (const auto& operation : batch->sequence_operations) {
-        if (!operation.new_position) continue;
+        if (!operation.new_position || IsTemporaryId(operation.counter_id)) continue;
         if (const auto position = state.GetCatalog().FindSequencePosition(operation.counter_id))
           step.replaced_sequences[operation.counter_id] = {position->last_value,
                                                            position->is_called};
@@ -126,6 +127,7 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
     if (!state.IsInFlight(id)) step.commits.push_back(std::move(commit));
   }
   for (const auto& commit : step.commits) undecided_commits.erase(commit.transaction_id);
+  std::erase_if(counter_ids, IsTemporaryId);
   for (const ObjectId counter_id : counter_ids) {
     if (const auto position = state.GetCatalog().FindSequencePosition(counter_id))
       step.sequences[counter_id] = {position->last_value, position->is_called};

@@ -4,6 +4,7 @@
 
 #include "datanode/log_record.h"
 #include "storage/write_set.h"
+#include "txn/temporary_ids.h"
 
 namespace snapshard::standby {
 namespace {
@@ -176,9 +177,12 @@ Result<std::string> WriteReader::TakeWrites() {
     if (record_writes.empty()) {
       ASSIGN_OR_RETURN(record_writes, ReadWritesAgain(queue_.front()));
     }
-    writes.append(record_writes);
+    queued_size_ -= record_writes.size();
+    // No catalog change would drop the rows of a temporary table.
+    VisitRecords<RowWrite>(record_writes, [&](const RowWrite& write) {
+      if (!IsTemporaryKey(write.key)) Encoder(writes).Write(write);
+    });
   }
-  queued_size_ -= writes.size();
   if (queue_.empty()) second_log_.reset();
   return writes;
 }

@@ -1,6 +1,7 @@
 #include "txn/catalog_image.h"
 
 #include "common/check.h"
+#include "txn/temporary_ids.h"
 
 namespace snapshard {
 
@@ -10,13 +11,13 @@ SnapshotVersion CatalogImage::GetDefinitionVersion(ObjectId id) const {
 }
 
 bool CatalogImage::HasChangedSince(ObjectId id, SnapshotVersion catalog_version) const {
-  if (version <= catalog_version) return false;
+  if (version <= catalog_version || IsTemporaryId(id)) return false;
   const SnapshotVersion definition_version = GetDefinitionVersion(id);
   return definition_version == 0 || definition_version > catalog_version;
 }
 
 bool CatalogImage::HasChangedIncompatiblySince(ObjectId id, SnapshotVersion catalog_version) const {
-  if (version <= catalog_version) return false;
+  if (version <= catalog_version || IsTemporaryId(id)) return false;
   const auto* definition = definitions.Find(id);
   return definition == nullptr || (*definition)->GetIncompatibleVersion() > catalog_version;
 }

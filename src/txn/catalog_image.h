@@ -111,6 +111,7 @@ struct CatalogImage {
   // Returns 0 if there is no such object.
   SnapshotVersion GetDefinitionVersion(ObjectId id) const;
   // Whether the object is absent, or differs from the one in the catalog of `catalog_version`.
+  // It is false for a temporary object.
   bool HasChangedSince(ObjectId id, SnapshotVersion catalog_version) const;
   // The same without compatible changes: whether a write or a row lock under that catalog is
   // invalid.

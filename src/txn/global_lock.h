@@ -39,7 +39,8 @@ constexpr GlobalLockMode GetImplicitLockMode(const TableAccess& access) {
 }
 
 struct GlobalLockKey {
-  enum class Kind : uint8_t { kTable, kAdvisory, kAdvisoryPair };
+  // The release of a kTemporaryId drops the storage and the sequence position with that ID.
+  enum class Kind : uint8_t { kTable, kAdvisory, kAdvisoryPair, kTemporaryId };
 
   Kind kind = Kind::kTable;
   uint64_t value = 0;

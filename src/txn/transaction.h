@@ -397,6 +397,10 @@ class TransactionService {
                                          std::chrono::milliseconds /*timeout*/) {
     co_return true;
   }
+  // Locks `id_count` temporary IDs from `first_id` on. Returns null if one of them is locked, or
+  // its storage has not been removed yet. `on_loss` is as in Transaction::AcquireSessionLock().
+  virtual Task<Result<std::unique_ptr<SessionLock>>> TryLockTemporaryIds(
+      ObjectId first_id, uint32_t id_count, Function<void()> on_loss) = 0;
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
   // Fails in the same way. The count is approximate, and belongs to no snapshot.

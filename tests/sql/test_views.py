@@ -118,7 +118,9 @@ def reference_url(postgresql_url):
     return psycopg.conninfo.make_conninfo(postgresql_url, dbname="views")
 
 
-@pytest.mark.parametrize("path", CASE_FILES, ids=lambda path: path.stem)
+# A view cannot read a temporary table.
+@pytest.mark.parametrize("path", [path for path in CASE_FILES if path.stem != "temporary_tables"],
+                         ids=lambda path: path.stem)
 def test_views_of_case_file(path, cluster_url, reference_url):
     with compare_sessions(cluster_url, reference_url, "hashed") as comparison:
         for _, variants in itertools.groupby(read_cases(path), lambda case: case.location):

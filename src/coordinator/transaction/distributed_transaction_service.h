@@ -58,6 +58,10 @@ class DistributedTransactionService final : public TransactionService,
   Task<bool> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {
     return locks_.WaitForLockReleases(client_id, timeout);
   }
+  Task<Result<std::unique_ptr<SessionLock>>> TryLockTemporaryIds(
+      ObjectId first_id, uint32_t id_count, Function<void()> on_loss) override {
+    return locks_.TryLockTemporaryIds(first_id, id_count, std::move(on_loss));
+  }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
   Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) override;
   Task<Result<std::string>> SendGroupCommand(GroupId group, GroupCommand command) override;

@@ -10,6 +10,8 @@ namespace {
 // A table lock blocks no new writers while it awaits one that has been idle for this long.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(8);
 constexpr Duration kIdleCheckInterval = std::chrono::milliseconds(100);
+// No session has it, so none waits for the release of temporary IDs.
+constexpr uint32_t kTemporaryIdClientId = UINT32_MAX;
 
 }  // namespace
 
@@ -106,6 +108,27 @@ void GlobalLockClient::AddWaiter(Waiter& waiter) {
   waiter.check_time = loop_.GetTime() + waiter.check_interval;
   waiters_.push_back(waiter);
   waiter_added_.NotifyAll();
+}
+
+Task<Result<std::unique_ptr<SessionLock>>> GlobalLockClient::TryLockTemporaryIds(
+    ObjectId first_id, uint32_t id_count, Function<void()> on_loss) {
+  // The other half remains for table locks and advisory locks.
+  if (requests_.size() >= kMaxRequestCount / 2 || key_count_ + id_count > kMaxKeyCount / 2) {
+    co_return MakeError(sql_state::kOutOfMemory,
+                        "the sessions of one event loop can have at most {} temporary tables and "
+                        "locks, with {} IDs",
+                        kMaxRequestCount / 2, kMaxKeyCount / 2);
+  }
+  session_protocol::AcquireLock lock{
+      .request = {.client_id = kTemporaryIdClientId, .is_nowait = true},
+      .snapshot_version = UINT64_MAX};
+  for (ObjectId id = first_id; id < first_id + id_count; ++id)
+    lock.request.keys.push_back({GlobalLockKey::Kind::kTemporaryId, id});
+  auto request = std::make_unique<Request>(*this, std::move(lock));
+  while (request->GetStatus().state < LockState::kGranted) co_await view_changed_.Wait();
+  if (request->GetStatus().state != LockState::kGranted) co_return nullptr;
+  request->on_loss = std::move(on_loss);
+  co_return std::move(request);
 }
 
 Task<bool> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeout) {

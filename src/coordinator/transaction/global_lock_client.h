@@ -83,7 +83,10 @@ class GlobalLockClient {
   std::vector<GlobalLockDescription> ListOtherLocks(uint32_t client_id,
                                                     TransactionId transaction_id) const;
   void AddWaiter(Waiter& waiter);
-  // As in TransactionService.
+  // These two are as in TransactionService.
+  Task<Result<std::unique_ptr<SessionLock>>> TryLockTemporaryIds(ObjectId first_id,
+                                                                 uint32_t id_count,
+                                                                 Function<void()> on_loss);
   Task<bool> WaitForLockReleases(uint32_t client_id, Duration timeout);
   bool HasPendingRelease(uint32_t client_id) const {
     return pending_release_ids_.contains(client_id);

@@ -285,12 +285,13 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   const auto query = LoadQuery(relation);
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
   const std::string& owner = relation.GetOwnedObject().owner;
-  const AccessContext owner_access{
+  AccessContext owner_access{
       .search_path = access_->search_path,
       .role = owner,
       .is_administrator = !checks_view_owners_ || catalog_.FindRole(owner) == nullptr,
       .allows_row_security = access_->allows_row_security,
       .ignores_forced_row_security = access_->ignores_forced_row_security};
+  owner_access.search_path.emplace_back(kTemporarySchemaAlias);  // For the text of a system view.
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
   const ScopedValue recording(record_, nullptr);

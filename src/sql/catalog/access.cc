@@ -17,8 +17,9 @@ const SchemaDefinition* FindSearchSchema(const Catalog& catalog, const AccessCon
   return schema;
 }
 
-Relation SearchRelation(const Catalog& catalog, const AccessContext& access,
-                        std::string_view name) {
+// Omits the temporary schema, unless the search path lists it.
+Relation SearchListedSchemas(const Catalog& catalog, const AccessContext& access,
+                             std::string_view name) {
   if (std::ranges::count(access.search_path, "pg_catalog") == 0) {
     const Relation relation = catalog.FindRelation(kSystemSchemaId, name);
     if (relation.Exists()) return relation;
@@ -32,7 +33,30 @@ Relation SearchRelation(const Catalog& catalog, const AccessContext& access,
   return {};
 }
 
+Result<Relation> SearchRelation(const Catalog& catalog, const AccessContext& access,
+                                std::string_view name) {
+  const Relation relation = SearchListedSchemas(catalog, access, name);
+  if (!IsTemporarySchemaImplicit(catalog, access)) return relation;
+  const Relation temporary = catalog.FindRelation(kTemporarySchemaId, name);
+  if (!temporary.Exists()) return relation;
+  // Otherwise a caller could replace the tables of a SECURITY DEFINER function.
+  if (!relation.Exists() || InheritsFrom(catalog, access.role, temporary.GetOwnedObject().owner))
+    return temporary;
+  return Error{
+      .code = sql_state::kInsufficientPrivilege,
+      .message = fmt::format(R"(temporary relation "{}" of role "{}" hides a permanent one)", name,
+                             temporary.GetOwnedObject().owner),
+      .hint = "Qualify the name with its schema, or add pg_temp to search_path."};
+}
+
 }  // namespace
+
+bool IsTemporarySchemaImplicit(const Catalog& catalog, const AccessContext& access) {
+  return catalog.HasTemporaryObjects() &&
+         std::ranges::none_of(access.search_path, [](std::string_view entry) {
+           return entry == kTemporarySchemaAlias || entry == kTemporarySchemaName;
+         });
+}
 
 bool IsSuperuser(const Catalog& catalog, const AccessContext& access) {
   if (access.is_administrator) return true;
@@ -169,8 +193,8 @@ Status AddPosition(const Status& status, ast::Position position) {
 std::string FormatRelationName(const Catalog& catalog, const AccessContext& access,
                                const Relation& relation) {
   std::string name = QuoteIdentifier(relation.GetName());
-  const Relation visible = SearchRelation(catalog, access, relation.GetName());
-  if (visible.Exists() && visible.GetId() == relation.GetId()) return name;
+  const Result<Relation> visible = SearchRelation(catalog, access, relation.GetName());
+  if (visible.IsOk() && visible->Exists() && visible->GetId() == relation.GetId()) return name;
   const auto* schema = catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id);
   return QuoteIdentifier(schema->name) + "." + name;
 }

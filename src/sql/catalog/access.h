@@ -85,7 +85,11 @@ void TransferOwnership(OwnedObject& object, const std::string& owner);
 std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
                                                       const AccessContext& access);
 
-// The result may not exist. Fails with 42501 if the role may not use the named schema.
+// Whether the temporary schema exists and is not in the search path. It is then searched first.
+bool IsTemporarySchemaImplicit(const Catalog& catalog, const AccessContext& access);
+
+// The result may not exist. Fails with 42501 if the role may not use the named schema, or if
+// another role's temporary relation hides a permanent one.
 Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,
                                 const ast::QualifiedName& name);
 // Also fails with 42P01 if the relation does not exist.

@@ -167,6 +167,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
     changed_ids.Set(id);
   }
   for (const ObjectId id : catalog->changed_definitions_.ListKeys()) changed_ids.Set(id);
+  for (const ObjectId id : catalog->ListTemporaryIds()) changed_ids.Set(id);
   for (const auto& [id, bytes] : built_in_definitions) {
     if (catalog->entries_.Find(id) == nullptr) changed_ids.Set(id);
   }
@@ -240,6 +241,7 @@ Status Catalog::Apply(const CatalogChange& change) {
 
 void Catalog::VisitUncommittedObjects(ObjectVisitor visit) const {
   committed_entries_.VisitAll([&](ObjectId id, const std::shared_ptr<const Entry>& committed) {
+    if (IsTemporaryId(id)) return;
     const auto entry = entries_.FindOrDefault(id);
     visit(committed ? &committed->object : nullptr, entry ? &entry->object : nullptr);
   });
@@ -247,7 +249,10 @@ void Catalog::VisitUncommittedObjects(ObjectVisitor visit) const {
 
 bool Catalog::VisitConcurrentObjects(const Catalog& newer, ObjectVisitor visit) const {
   for (const ObjectId id : image_.definitions.ListDifferences(newer.image_.definitions)) {
-    if (changed_definitions_.Find(id) != nullptr) return false;
+    bool has_conflict = changed_definitions_.Find(id) != nullptr;
+    dependencies_.VisitRange({id, kTemporarySchemaId}, {id, kFirstProvisionalTemporaryId},
+                             [&](const auto& /*edge*/, std::monostate) { has_conflict = true; });
+    if (has_conflict) return false;
     const auto entry = entries_.FindOrDefault(id);
     const auto new_entry = newer.entries_.FindOrDefault(id);
     if (entry || new_entry)
@@ -271,6 +276,17 @@ std::shared_ptr<const Catalog> Catalog::Rebase(const Catalog& newer) const {
   return catalog;
 }
 
+std::shared_ptr<const Catalog> Catalog::AddTemporaryObjects(const Catalog& source) const {
+  auto catalog = std::make_shared<Catalog>(*this);
+  for (const ObjectId id : source.ListTemporaryIds()) {
+    const auto entry = source.entries_.FindOrDefault(id);
+    catalog->UpdateIndexes(id, *entry, /*is_added=*/true);
+    catalog->entries_.Set(id, entry);
+    catalog->encoded_size_ += catalog->GetDefinitionSize(id);
+  }
+  return catalog;
+}
+
 void Catalog::RecordCommittedPartitions(ObjectId id) {
   const auto* table = Find<TableDefinition>(id);
   if (table == nullptr) return;
@@ -281,6 +297,7 @@ void Catalog::RecordCommittedPartitions(ObjectId id) {
 void Catalog::AddIntermediateCatalog(const Catalog& earlier, IntermediateCatalog intermediate) {
   for (const ObjectId id :
        earlier.changed_definitions_.ListDifferences(intermediate_definitions_)) {
+    if (IsTemporaryId(id)) continue;
     const auto* table = earlier.Find<TableDefinition>(id);
     if (table == nullptr || table->partitions.empty()) {
       intermediate.definitions[id] = **earlier.changed_definitions_.Find(id);
@@ -398,7 +415,7 @@ std::shared_ptr<const TableDefinition> Catalog::GetTable(ObjectId id) const {
 }
 
 const SchemaDefinition* Catalog::FindSchema(std::string_view name) const {
-  return schemas_.FindOrDefault(name);
+  return schemas_.FindOrDefault(name == kTemporarySchemaAlias ? kTemporarySchemaName : name);
 }
 
 const RoleDefinition* Catalog::FindRole(std::string_view name) const {
@@ -478,7 +495,8 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
     }
   }
   std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
-  auto entry = std::make_shared<const Entry>(Entry{std::move(object), std::move(referenced_ids)});
+  auto entry = std::make_shared<const Entry>(
+      Entry{std::move(object), std::move(referenced_ids), bytes.size()});
   UpdateIndexes(id, *entry, true);
   entries_.Set(id, std::move(entry));
   return {};
@@ -498,7 +516,8 @@ size_t Catalog::GetDefinitionSize(ObjectId id) const {
     bytes = ***changed;
   } else if (const auto* committed = image_.definitions.Find(id)) {
     bytes = (*committed)->bytes;
-  } else if (entries_.Find(id) != nullptr) {
+  } else if (const auto* entry = entries_.Find(id)) {
+    if (IsTemporaryId(id)) return (*entry)->encoded_size + kDefinitionOverhead;
     bytes = GetBuiltInDefinitions().at(id);
   } else {
     return 0;
@@ -521,6 +540,7 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
            std::pair(relation.GetOwnedObject().schema_id, std::string_view(relation.GetName())),
            relation);
   };
+  if (IsTemporaryId(id)) update(temporary_ids_, id);
   for (const ObjectId referenced_id : entry.referenced_ids)
     update(dependencies_, std::pair(referenced_id, id));
   std::visit(

@@ -16,6 +16,7 @@
 #include "sql/catalog/routine_definition.h"
 #include "sql/catalog/stored_settings.h"
 #include "txn/catalog_image.h"
+#include "txn/temporary_ids.h"
 
 namespace snapshard::sql {
 
@@ -24,6 +25,10 @@ inline constexpr ObjectId kSystemSchemaId = 11;
 inline constexpr ObjectId kPublicSchemaId = 2200;
 inline constexpr ObjectId kInformationSchemaId = 13000;
 inline constexpr ObjectId kFirstUserObjectId = 16384;
+
+// Each session has its own schema of this name, while it has a temporary table.
+inline constexpr std::string_view kTemporarySchemaName = "pg_temp_1";
+inline constexpr std::string_view kTemporarySchemaAlias = "pg_temp";
 
 // std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
 // "public", which otherwise exists without being stored.
@@ -111,7 +116,7 @@ struct LoggedWriteState {
 class Catalog {
  public:
   // Decodes only what differs from `previous`, which may be null, older or newer. The result has
-  // its database, or else `database_id`.
+  // its database, or else `database_id`, and no temporary object.
   static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
                                                        const Catalog* previous = nullptr,
                                                        ObjectId database_id = kDatabaseId);
@@ -134,19 +139,28 @@ class Catalog {
   // The bytes of all definitions and intermediate catalogs, with an upper bound on their overhead
   // in a message.
   size_t GetEncodedSize() const { return encoded_size_ + intermediate_size_; }
-  // Whether the object existed before the uncommitted change.
+  // Whether the object existed before the uncommitted change, and is not temporary.
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // To roll DDL back to a savepoint, keep the earlier Catalog.
   CatalogChange GetUncommittedChange() const;
   // These three serve change_conflicts.h. A visitor gets an object before and after a change, or
-  // null where this database lacks it.
+  // null where this database lacks it. None of those objects is temporary.
   using ObjectVisitor = absl::FunctionRef<void(const CatalogObject*, const CatalogObject*)>;
   void VisitUncommittedObjects(ObjectVisitor visit) const;
   // Visits this database's objects that the committed catalog `newer` has changed. Returns false if
-  // one of them is also in the uncommitted change.
+  // one of them is also in the uncommitted change, or if a temporary object uses it.
   bool VisitConcurrentObjects(const Catalog& newer, ObjectVisitor visit) const;
   // Returns a copy that has those objects of `newer`, and its version.
   std::shared_ptr<const Catalog> Rebase(const Catalog& newer) const;
+  bool HasTemporaryObjects() const { return !temporary_ids_.IsEmpty(); }
+  std::vector<ObjectId> ListTemporaryIds() const { return temporary_ids_.ListKeys(); }
+  // Returns a copy that has the temporary objects of `source`, outside its uncommitted change.
+  // Requires: !HasTemporaryObjects().
+  std::shared_ptr<const Catalog> AddTemporaryObjects(const Catalog& source) const;
+  // The objects of which the existing object `id` is a dependent.
+  const std::vector<ObjectId>& GetReferencedIds(ObjectId id) const {
+    return (*entries_.Find(id))->referenced_ids;
+  }
   // Like the uncommitted change, it lasts until the next Decode().
   LoggedWriteState GetLoggedWriteState(ObjectId table_id) const {
     return logged_write_states_.FindOrDefault(table_id);
@@ -220,6 +234,7 @@ class Catalog {
   struct Entry {
     CatalogObject object;
     std::vector<ObjectId> referenced_ids;  // The objects of which it is a dependent.
+    size_t encoded_size = 0;
   };
 
   // Requires: there is no object `id`.
@@ -263,6 +278,7 @@ class Catalog {
   PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<StorageId> used_storage_ids_;
+  PersistentSet<ObjectId> temporary_ids_;
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;
   PersistentSet<ObjectId> unresolved_view_ids_;

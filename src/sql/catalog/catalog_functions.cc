@@ -194,7 +194,7 @@ Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, Privile
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a sequence", relation.GetName());
   }
   RETURN_IF_ERROR(CheckSequencePrivilege(host, *relation.sequence, privileges));
-  if (!writer_name.empty() &&
+  if (!writer_name.empty() && !IsTemporaryId(relation.sequence->id) &&
       (host.IsReadOnly() || host.GetCatalog().IsCommitted(kStandbyMarkerId))) {
     return MakeError(sql_state::kReadOnlySqlTransaction,
                      "cannot execute {}() in a read-only transaction", writer_name);
@@ -306,6 +306,16 @@ Result<Value> GetCurrentSchema(const FunctionCall& call) {
   return schemas.empty() ? Value() : Value::FromString(schemas.front()->name);
 }
 
+Result<Value> GetTemporarySchemaId(const FunctionCall& call) {
+  const bool has_schema = call.GetHost<CatalogHost>().GetCatalog().HasTemporaryObjects();
+  return Value::FromInteger(has_schema ? kTemporarySchemaId : 0);
+}
+
+// A session's catalog has no temporary schema of another one.
+Result<Value> IsOtherTemporarySchema(const FunctionCall& /*call*/) {
+  return Value::FromBool(false);
+}
+
 Result<Value> GetCurrentSchemas(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
   auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
@@ -318,6 +328,8 @@ Result<Value> GetCurrentSchemas(const FunctionCall& call) {
                          });
   }
   std::vector<Value> names;
+  if (call[0].AsBool() && IsTemporarySchemaImplicit(host.GetCatalog(), host.GetAccessContext()))
+    names.push_back(Value::FromString(kTemporarySchemaName));
   if (call[0].AsBool() && std::ranges::count(schemas, kSystemSchemaId, &OwnedObject::id) == 0) {
     names.push_back(Value::FromString("pg_catalog"));
   }
@@ -366,6 +378,8 @@ void RegisterDefinitions() {
       DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
       DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement,
                      &GetRecordField),
+      DefineFunction("pg_my_temp_schema", {}, kOid, &GetTemporarySchemaId),
+      DefineFunction("pg_is_other_temp_schema", {kOid}, kBool, &IsOtherTemporarySchema),
       DefineFunction("current_schema", {}, kName, &GetCurrentSchema),
       DefineFunction("current_schemas", {kBool}, Type::ArrayOf(kName), &GetCurrentSchemas)};
   for (const TypeId type : kObjectTypes) {

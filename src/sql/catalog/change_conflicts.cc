@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/cluster_version.h"
+#include "sql/catalog/temporary_objects.h"
 #include "txn/catalog_limit.h"
 
 namespace snapshard::sql {
@@ -70,6 +71,7 @@ class ChangeProfile {
     }
   }
 
+  bool IsEmpty() const { return is_empty_; }
   bool IsGlobal() const { return is_global_; }
 
   std::vector<uint64_t> ListReadKeys() const {
@@ -118,6 +120,10 @@ ChangeProfile ProfileUncommittedChange(const Catalog& catalog) {
 CatalogChange MakeCommittableChange(const Catalog& catalog) {
   CatalogChange change = catalog.GetUncommittedChange();
   if (GetActiveClusterVersion() < 6) return change;
+  std::erase_if(change.definitions, [](const auto& entry) { return IsTemporaryId(entry.first); });
+  for (auto* ids :
+       {&change.dropped_storage_ids, &change.consumed_table_ids, &change.compatible_table_ids})
+    std::erase_if(*ids, IsTemporaryId);
   const ChangeProfile profile = ProfileUncommittedChange(catalog);
   if (profile.IsGlobal()) return change;
   change.read_keys = profile.ListReadKeys();
@@ -126,12 +132,14 @@ CatalogChange MakeCommittableChange(const Catalog& catalog) {
 }
 
 bool CanRebase(const Catalog& catalog, const Catalog& newer) {
-  if (!catalog.HasUncommittedChange() || catalog.GetVersion() == newer.GetVersion()) return true;
-  if (newer.GetEncodedSize() + catalog.ComputeUnsharedSize(nullptr) > kMaxCatalogSize) return false;
+  if (catalog.GetVersion() == newer.GetVersion()) return true;
+  if (LacksTemporaryOwner(catalog, newer)) return false;
   ChangeProfile others(catalog.GetDatabaseId());
   if (!catalog.VisitConcurrentObjects(newer, std::bind_front(&ChangeProfile::AddObject, &others)))
     return false;
   const ChangeProfile own = ProfileUncommittedChange(catalog);
+  if (own.IsEmpty()) return true;
+  if (newer.GetEncodedSize() + catalog.ComputeUnsharedSize(nullptr) > kMaxCatalogSize) return false;
   std::vector<uint64_t> written_keys = others.ListWrittenKeys();
   std::ranges::sort(written_keys);
   return !own.IsGlobal() && !others.IsGlobal() &&
@@ -142,7 +150,7 @@ bool CanRebase(const Catalog& catalog, const Catalog& newer) {
 
 Result<std::shared_ptr<const Catalog>> RebaseChange(const Catalog& catalog,
                                                     std::shared_ptr<const Catalog> newer) {
-  if (!catalog.HasUncommittedChange()) return newer;
+  if (!catalog.HasUncommittedChange() && !catalog.HasTemporaryObjects()) return newer;
   if (!CanRebase(catalog, *newer)) return MakeConcurrentSchemaChangeError();
   return catalog.Rebase(*newer);
 }

@@ -439,6 +439,9 @@ struct TableDefinition : OwnedObject {
   // DISABLE TRIGGER ALL: a write of this table runs no check or action of these foreign keys.
   std::vector<ObjectId> disabled_key_ids;
   ColumnGrants column_grants;
+  // ON COMMIT of a temporary table.
+  bool is_emptied_on_commit = false;
+  bool is_dropped_on_commit = false;
   // Not encoded: in the target of a statement, these fail for a new row that its policies reject.
   ExpressionPtr insertion_check;
   ExpressionPtr update_check;
@@ -469,7 +472,8 @@ struct TableDefinition : OwnedObject {
                          parent_id, bound, partition_condition, has_row_security,
                          forces_row_security, policies, replica_identity, identity_index_id,
                          published_actions, truncation_id, erased_column_count, query, is_populated,
-                         AddedIn<6>(disabled_key_ids), AddedIn<6>(column_grants))
+                         AddedIn<6>(disabled_key_ids), AddedIn<6>(column_grants),
+                         AddedIn<6>(is_emptied_on_commit), AddedIn<6>(is_dropped_on_commit))
 };
 
 struct NamedColumn {

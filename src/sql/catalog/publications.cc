@@ -7,7 +7,9 @@
 
 namespace snapshard::sql {
 
-bool IsPublishable(const TableDefinition& table) { return !table.IsMaterializedView(); }
+bool IsPublishable(const TableDefinition& table) {
+  return !table.IsMaterializedView() && !IsTemporaryId(table.id);
+}
 
 bool IsPublicationMember(const PublicationDefinition& publication, const TableDefinition& table) {
   return IsPublishable(table) &&

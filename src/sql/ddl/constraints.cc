@@ -321,7 +321,8 @@ Status DdlEditor::Apply(const ast::Reindex& statement) {
       if (index.is_clustered || index.state != BuildState::kValid ||
           (relation.index != nullptr && table.FindIndex(relation.GetId()) != &index))
         continue;
-      ApplyChange({.dropped_storage_ids = {std::exchange(index.storage_id, AllocateId())}});
+      ApplyChange(
+          {.dropped_storage_ids = {std::exchange(index.storage_id, AllocateIdFor(index.id))}});
       index.stores_terms = CanStoreTerms(index);
       rebuilt_ids.emplace_back(table.id, index.id);
     }

@@ -48,6 +48,7 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
   CO_ASSIGN_OR_RETURN(const Relation relation,
                       ResolveRelation(*context.catalog, context.access, truncate->tables[0]));
   const ObjectId table_id = relation.GetId();
+  if (IsTemporaryId(table_id)) co_return false;
   TableAccessSet reads;
   reads.Add({table_id, TableAccess::kRead});
   const auto table = context.catalog->GetTable(table_id);
@@ -102,6 +103,15 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
       : Status();
 }
 
+// The transactions of an online build have no temporary objects, so it also returns false if the
+// statement fails with them.
+Task<bool> HasPermanentTarget(const ast::Ddl& statement, const DdlContext& context) {
+  if (!context.catalog->HasTemporaryObjects()) co_return true;
+  const Result<DdlEditor> trial =
+      co_await EditCatalog(statement, context, context.catalog, kInvalidTransactionId);
+  co_return trial.IsOk() && !trial->HasTemporaryTarget();
+}
+
 }  // namespace
 
 Task<Result<CatalogPointer>> GetNewestCatalog(const TransactionService& service,
@@ -122,7 +132,8 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
                         statement.command_tag);
   }
   DdlResult result{.command_tag = statement.command_tag};
-  if (context.is_only_statement && CanRunOnline(statement)) {
+  if (context.is_only_statement && CanRunOnline(statement) &&
+      co_await HasPermanentTarget(statement, context)) {
     CO_RETURN_IF_ERROR(co_await RunOnline(statement, context, result));
   } else if (context.is_only_statement && DropsResumedBuild(statement, context)) {
     CO_RETURN_IF_ERROR(co_await DropResumedBuild(statement, context, result));

@@ -9,6 +9,7 @@
 #include "runtime/event_loop.h"
 #include "sql/binder/variable_names.h"
 #include "sql/catalog/access.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
@@ -38,6 +39,7 @@ struct DdlContext {
   // Follows the wait for table locks. Renews the snapshot and `catalog` unless a query has used
   // them.
   std::function<Task<Status>()> refresh_snapshot;
+  TemporaryIdSource reserve_temporary_ids;
   std::string_view session_user;
   std::string_view administrator_name;
   std::span<const Type> parameter_types;     // Of evaluation.parameters, for CREATE TABLE AS.

@@ -9,6 +9,7 @@
 #include "sql/catalog/publications.h"
 #include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/sequence_state.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
 #include "txn/catalog_limit.h"
@@ -51,6 +52,7 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   // A release after the computation would not lower the share of its transaction.
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(CheckTemporaryObjects(old_catalog));
   RETURN_IF_ERROR(CheckPartitionedTables(old_catalog));
   for (const ObjectId id : reservable_table_ids_) {
     if (const auto* table = catalog_->Find<TableDefinition>(id))
@@ -72,6 +74,7 @@ Status DdlEditor::Apply(const ast::DoBlock& block) {
   if (!trial.Apply(*block.statement).HasCode(sql_state::kDuplicateObject))
     return Apply(*block.statement);
   opened_table_ids_.merge(trial.opened_table_ids_);
+  target_id_ = trial.target_id_;
   for (const TableDefinition* table : catalog_->ListTablesWithBuilds())
     depends_on_build_ |= opened_table_ids_.contains(table->id);
   return {};
@@ -223,10 +226,13 @@ Result<const SchemaDefinition*> DdlEditor::ResolveSchema(const std::string& name
   return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 
-Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(
-    const ast::QualifiedName& name) const {
-  if (name.schema == "pg_temp")
-    return MakeError(sql_state::kFeatureNotSupported, "temporary objects are not supported");
+Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(const ast::QualifiedName& name,
+                                                                 bool allows_temporary) const {
+  if (IsInTemporarySchema(name)) {
+    if (allows_temporary) return &GetTemporarySchema();
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "only a new table or sequence is supported in the temporary schema");
+  }
   const SchemaDefinition* schema = nullptr;
   if (!name.schema.empty()) {
     ASSIGN_OR_RETURN(schema, ResolveSchema(name.schema));
@@ -251,7 +257,10 @@ Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string&
 Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::QualifiedName& name,
                                                               bool has_if_not_exists,
                                                               bool has_row_type) {
-  ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
+  ASSIGN_OR_RETURN(const SchemaDefinition* schema,
+                   ResolveCreationSchema(name, /*allows_temporary=*/true));
+  target_id_ = schema->id;
+  if (HasTemporaryTarget()) RETURN_IF_ERROR(PrepareTemporarySchema());
   if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
     RETURN_IF_ERROR(SkipOrFail(has_if_not_exists && status.HasCode(sql_state::kDuplicateTable),
                                status.GetError()));
@@ -281,6 +290,7 @@ Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
   }
   RETURN_IF_ERROR(CheckOwner(relation.GetOwnedObject(),
                              relation.table != nullptr ? "table" : relation.GetKindName()));
+  target_id_ = relation.GetId();
   if (relation.table != nullptr && catalog_->IsCommitted(relation.table->id))
     opened_table_ids_.insert(relation.table->id);
   return relation;

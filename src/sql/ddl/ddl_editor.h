@@ -33,12 +33,14 @@ class DdlEditor {
     std::span<const Type> parameter_types;
     const VariableNames* variables = nullptr;
     const Transaction* transaction = nullptr;  // That of the statement, if there is one.
+    ObjectId first_temporary_id = kFirstProvisionalTemporaryId;  // As `first_id`.
   };
 
   DdlEditor(const Catalog& catalog, const Options& options)
       : catalog_(std::make_shared<Catalog>(catalog)),
         options_(options),
-        next_id_(options.first_id) {}
+        next_id_(options.first_id),
+        next_temporary_id_(options.first_temporary_id) {}
 
   Status Apply(const ast::Ddl& statement);
   // Makes the indexes and constraints of `builder_id` valid, or removes them.
@@ -48,10 +50,21 @@ class DdlEditor {
                           const BuildProgress& progress);
   // Gives a stale index new storage, or makes one that is being rebuilt valid.
   Status AdvanceRebuild(ObjectId index_id);
+  // Drops the temporary tables `dropped_ids`, and gives new storage to `emptied_ids`.
+  Status ApplyCommitActions(std::span<const ObjectId> dropped_ids,
+                            std::span<const ObjectId> emptied_ids);
+  // Updates what the temporary tables have derived from the type or routine `id` of `old_catalog`.
+  // Fails if their rows or indexes are invalid under its current definition.
+  Status UpdateTemporaryUses(ObjectId id, const Catalog& old_catalog);
 
   // The editor must not be used to make a change afterwards.
   std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }
   uint32_t GetUsedIdCount() const { return next_id_ - options_.first_id; }
+  uint32_t GetUsedTemporaryIdCount() const {
+    return next_temporary_id_ - options_.first_temporary_id;
+  }
+  // Whether the relation that the statement has last created or opened is temporary.
+  bool HasTemporaryTarget() const { return IsTemporaryId(target_id_); }
   std::vector<RowWork>& GetRowWork() { return row_work_; }
   // The calls of the triggers that the statement fires before, or after, its change.
   const std::vector<ExpressionPtr>& GetTriggerCalls(bool is_before) const {
@@ -69,7 +82,11 @@ class DdlEditor {
  private:
   // ddl_editor.cc
   Status Apply(const ast::DoBlock& block);
-  ObjectId AllocateId() { return next_id_++; }
+  // The result is temporary if `owner_id` is.
+  ObjectId AllocateIdFor(ObjectId owner_id) {
+    return IsTemporaryId(owner_id) ? next_temporary_id_++ : next_id_++;
+  }
+  ObjectId AllocateId() { return AllocateIdFor(target_id_); }
   BindContext GetBindContext() const;
   // Ends each public method that changes the catalog. Fails if a definition uses dropped storage.
   Status FinishChange();
@@ -102,7 +119,8 @@ class DdlEditor {
   Result<std::optional<OwnedObject>> PrepareRelation(const ast::QualifiedName& name,
                                                      bool has_if_not_exists,
                                                      bool has_row_type = true);
-  Result<const SchemaDefinition*> ResolveCreationSchema(const ast::QualifiedName& name) const;
+  Result<const SchemaDefinition*> ResolveCreationSchema(const ast::QualifiedName& name,
+                                                        bool allows_temporary = false) const;
   Status CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const;
   // Requires a relation of that kind that the role owns. With `has_if_exists`, it may not exist.
   Result<Relation> OpenRelation(const ast::QualifiedName& name, std::optional<ast::ObjectKind> kind,
@@ -138,6 +156,15 @@ class DdlEditor {
   // of the columns that are not copied, over the current positions.
   void RewriteTable(TableDefinition table,
                     const std::map<ColumnPosition, ExpressionPtr>& values = {});
+
+  // temporary_tables.cc
+  bool IsInTemporarySchema(const ast::QualifiedName& name) const;
+  // Stores that schema if it is missing.
+  Status PrepareTemporarySchema();
+  static Status SetCommitAction(TableDefinition& table, ast::CommitAction action);
+  // Fails if a permanent object depends on a temporary one, or if a foreign key or a partition
+  // joins both kinds.
+  Status CheckTemporaryObjects(const Catalog& old_catalog) const;
 
   // table_like.cc
   // Returns the source table.
@@ -384,6 +411,9 @@ class DdlEditor {
   Status ApplyRoutineOptions(const ast::RoutineOptions& options, RoutineDefinition& routine) const;
   // Returns another routine with the schema, the name and the input types of `routine`, or null.
   const RoutineDefinition* FindSameSignature(const RoutineDefinition& routine) const;
+  // Fails if `routine` can differ from `old` in a result that `table` has stored or checked.
+  static Status CheckStoredResults(const RoutineDefinition& old, const RoutineDefinition& routine,
+                                   const TableDefinition& table);
   Status StoreRoutine(RoutineDefinition routine);
   void RemoveRoutine(ObjectId id);
   void RemoveDependentRoutines(ObjectId id);
@@ -432,6 +462,8 @@ class DdlEditor {
   bool depends_on_build_ = false;
   Options options_;
   ObjectId next_id_;
+  ObjectId next_temporary_id_;
+  ObjectId target_id_ = 0;  // The last opened relation, or the schema of a new one.
   std::vector<RowWork> row_work_;
   std::vector<ExpressionPtr> before_trigger_calls_;
   std::vector<ExpressionPtr> after_trigger_calls_;

@@ -99,7 +99,7 @@ Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog) {
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count) {
   CO_ASSIGN_OR_RETURN(const uint64_t counter,
                       co_await service.AdvanceCounter(kObjectIdCounter, id_count));
-  if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
+  if (kFirstUserObjectId + counter + id_count > kTemporarySchemaId) {
     co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
   }
   co_return static_cast<ObjectId>(kFirstUserObjectId + counter);
@@ -110,7 +110,8 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
                                     CatalogPointer catalog, TransactionId builder_id,
                                     std::optional<DdlEditor> trial) {
   const uint32_t id_count = trial ? trial->GetUsedIdCount() : 0;
-  if (trial && id_count == 0) co_return *std::move(trial);
+  const uint32_t temporary_id_count = trial ? trial->GetUsedTemporaryIdCount() : 0;
+  if (trial && id_count + temporary_id_count == 0) co_return *std::move(trial);
   DdlEditor::Options options{context.access, context.evaluation,   kFirstProvisionalId,
                              builder_id,     context.session_user, context.administrator_name};
   options.parameter_types = context.parameter_types;
@@ -121,13 +122,18 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
     CO_ASSIGN_OR_RETURN(options.sequence_position,
                         co_await ReadSequencePosition(context.service, sequence->MakeOperation()));
   }
-  if (trial) {
+  if (id_count > 0) {
     CO_ASSIGN_OR_RETURN(options.first_id, co_await ReserveObjectIds(context.service, id_count));
+  }
+  if (temporary_id_count > 0) {
+    CO_ASSIGN_OR_RETURN(options.first_temporary_id,
+                        co_await context.reserve_temporary_ids(temporary_id_count));
   }
   DdlEditor editor(*catalog, options);
   CO_RETURN_IF_ERROR(co_await context.transaction.RunComputation(RunEditor(editor, statement)));
   // A default that reads the OID of a new object can make the count depend on the IDs.
-  if (trial && editor.GetUsedIdCount() > id_count)
+  if (trial &&
+      (editor.GetUsedIdCount() > id_count || editor.GetUsedTemporaryIdCount() > temporary_id_count))
     co_return co_await EditCatalog(statement, context, catalog, builder_id, std::move(editor));
   co_return editor;
 }
@@ -168,7 +174,7 @@ Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlC
     if (context.catalog != catalog) continue;
     // The build has lost its lock, so it is about to be removed, or has ended since the snapshot.
     if (trial.DependsOnBuild()) co_return MakeConcurrentSchemaChangeError();
-    if (!trial.HasChange()) {
+    if (!trial.HasChange() && !trial.HasTemporaryTarget()) {
       CO_RETURN_IF_ERROR(
           co_await CheckStatementHasNoEffect(statement, context, transaction, builder_id));
     }

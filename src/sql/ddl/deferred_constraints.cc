@@ -48,6 +48,8 @@ Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
                      const Catalog& catalog, const AccessContext& access,
                      std::vector<ObjectId>& key_ids) {
   std::vector<const SchemaDefinition*> schemas = GetSearchSchemas(catalog, access);
+  if (IsTemporarySchemaImplicit(catalog, access))
+    schemas.insert(schemas.begin(), catalog.FindSchema(kTemporarySchemaName));
   if (!name.schema.empty()) {
     schemas = {catalog.FindSchema(name.schema)};
     if (schemas[0] == nullptr)

@@ -319,7 +319,8 @@ void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDef
     existing->state = copy.state;
     existing->function_version = copy.function_version;
     if (previous->storage_id != copy.storage_id)
-      ApplyChange({.dropped_storage_ids = {std::exchange(existing->storage_id, AllocateId())}});
+      ApplyChange({.dropped_storage_ids = {
+                       std::exchange(existing->storage_id, AllocateIdFor(partition.id))}});
   }
   partition.distribution_column = parent.distribution_column;
   partition.is_distribution_explicit = parent.is_distribution_explicit;

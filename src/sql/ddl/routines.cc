@@ -217,22 +217,27 @@ const RoutineDefinition* DdlEditor::FindSameSignature(const RoutineDefinition& r
   return nullptr;
 }
 
+Status DdlEditor::CheckStoredResults(const RoutineDefinition& old, const RoutineDefinition& routine,
+                                     const TableDefinition& table) {
+  if ((std::tie(old.body, old.is_strict, old.volatility) ==
+           std::tie(routine.body, routine.is_strict, routine.volatility) &&
+       routine.settings.empty()) ||
+      std::ranges::count(ListUsedTypeIds(table), routine.id) == 0)
+    return {};
+  return MakeError(
+      sql_state::kFeatureNotSupported,
+      R"(changing function {} is not supported while a check, an index or a generated column of table "{}" calls it)",
+      routine.name, table.name);
+}
+
 Status DdlEditor::StoreRoutine(RoutineDefinition routine) {
   const auto* old = catalog_->Find<RoutineDefinition>(routine.id);
   if (old != nullptr) routine.event_triggers = old->event_triggers;
   if (FindSameSignature(routine) != nullptr)
     return MakeError(sql_state::kDuplicateFunction,
                      R"(function "{}" already exists with same argument types)", routine.name);
-  if (old != nullptr && (std::tie(old->body, old->is_strict, old->volatility) !=
-                             std::tie(routine.body, routine.is_strict, routine.volatility) ||
-                         !routine.settings.empty())) {
-    for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(routine.id)) {
-      if (std::ranges::count(ListUsedTypeIds(*table), routine.id) > 0)
-        return MakeError(
-            sql_state::kFeatureNotSupported,
-            R"(changing function {} is not supported while a check, an index or a generated column of table "{}" calls it)",
-            routine.name, table->name);
-    }
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(routine.id)) {
+    if (old != nullptr) RETURN_IF_ERROR(CheckStoredResults(*old, routine, *table));
   }
   Store(routine.id, routine);
   if (routine.IsTrigger()) UpdateTriggers(routine);

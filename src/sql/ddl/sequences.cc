@@ -160,7 +160,7 @@ Status DdlEditor::Apply(const ast::AlterSequence& statement) {
 void DdlEditor::RestartSequence(SequenceDefinition sequence, int64_t next_value) {
   if (sequence.counter_id != sequence.id)
     ApplyChange({.definitions = {{sequence.counter_id, std::nullopt}}});
-  sequence.counter_id = AllocateId();
+  sequence.counter_id = AllocateIdFor(sequence.id);
   sequence.origin = next_value;
   Store(sequence.counter_id, std::monostate());
   Store(sequence.id, sequence);

@@ -166,7 +166,7 @@ bool DdlEditor::IsGlobal(const TableDefinition& table, const IndexDefinition& in
 void DdlEditor::ReplaceStorage(TableDefinition& table) {
   if (table.id != new_table_id_) {
     DropStorage(*catalog_->GetTable(table.id));
-    table.storage_id = AllocateId();
+    table.storage_id = AllocateIdFor(table.id);
   }
   table.erased_column_count = table.CountDroppedColumns();
   for (IndexDefinition& index : table.indexes) {
@@ -176,7 +176,7 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
     if (index.is_clustered) {
       index.storage_id = table.storage_id;
     } else {
-      index.storage_id = table.id == new_table_id_ ? index.id : AllocateId();
+      index.storage_id = table.id == new_table_id_ ? index.id : AllocateIdFor(table.id);
     }
   }
 }
@@ -213,6 +213,7 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   if (!header) return {};
   TableDefinition table{*header};
   new_table_id_ = table.storage_id = table.id;
+  RETURN_IF_ERROR(SetCommitAction(table, statement.commit_action));
   const TableDefinition* source = nullptr;
   const TableDefinition* parent = nullptr;
   for (size_t index = 0; index <= statement.columns.size(); ++index) {
@@ -270,6 +271,7 @@ Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
   }
   TableDefinition table{*header};
   table.storage_id = table.id;
+  RETURN_IF_ERROR(SetCommitAction(table, statement.commit_action));
   for (size_t index = 0; index < query.columns.size(); ++index) {
     const ResultColumn& column = query.columns[index];
     const bool is_renamed = index < statement.column_names.size();

@@ -112,6 +112,9 @@ struct Partition {
   ExpressionList values;  // Of a range: its lower and its upper bound.
 };
 
+// In the order of PostgreSQL's OnCommitAction.
+enum class CommitAction : uint8_t { kNone, kPreserveRows, kDeleteRows, kDrop };
+
 struct CreateTable {
   QualifiedName name;
   bool has_if_not_exists = false;
@@ -122,6 +125,7 @@ struct CreateTable {
   std::optional<std::string> partition_column;
   bool is_list_partitioned = false;
   std::optional<Partition> partition_of;
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 // Also SELECT INTO.
@@ -133,6 +137,7 @@ struct CreateTableAs {
   bool is_without_data = false;
   std::optional<Distribution> distribution;
   bool has_parameters = false;
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 struct CreateIndex {

@@ -375,8 +375,14 @@ void TreeConverter::ConvertTableFunction(const RangeFunction& node, ast::FromIte
 
 ast::QualifiedName TreeConverter::ConvertRelationName(const RangeVar& node) {
   RefuseIf(node.catalogname != nullptr, "a database name in a qualified name", node.location);
-  RefuseIf(node.relpersistence == 't', "TEMPORARY", node.location);
-  return {ToText(node.schemaname), node.relname, ToPosition(node.location), !node.inh};
+  std::string schema = ToText(node.schemaname);
+  if (node.relpersistence == 't') {
+    if (schema.empty()) schema = "pg_temp";
+    if (!schema.starts_with("pg_temp"))
+      Fail(sql_state::kInvalidTableDefinition,
+           "cannot create temporary relation in non-temporary schema", node.location);
+  }
+  return {std::move(schema), node.relname, ToPosition(node.location), !node.inh};
 }
 
 }  // namespace snapshard::sql

@@ -57,7 +57,7 @@ ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
   if (node.partbound != nullptr)
     table.partition_of =
         ConvertPartition(*GetElements<RangeVar>(node.inhRelations)[0], node.partbound);
-  RefuseIf(node.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
+  table.commit_action = static_cast<ast::CommitAction>(node.oncommit);
   CheckStorageOptions(node.options, node.tablespacename);
   for (const Node* element : GetElements(node.tableElts)) {
     RefuseIf(node.partbound != nullptr && element->type == T_ColumnDef,
@@ -118,7 +118,7 @@ ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node*
                            .is_without_data = into.skipData,
                            .distribution = TakeDistribution()};
   table.has_parameters = parameter_count_ > earlier_parameter_count;
-  RefuseIf(into.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
+  table.commit_action = static_cast<ast::CommitAction>(into.onCommit);
   RefuseIf(into.accessMethod != nullptr, "a table access method");
   CheckStorageOptions(into.options, into.tableSpaceName);
   return {std::move(table), "CREATE TABLE AS"};

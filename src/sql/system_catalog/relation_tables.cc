@@ -262,6 +262,7 @@ void WriteClasses(RowWriter& writer) {
                                                 : 0},
          {"relfilenode", GetStorageId(relation)},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
+         {"relpersistence", IsTemporaryId(object.id) ? "t" : "p"},
          {"relkind", kind},
          {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
                             ? Value::FromArray({Value::FromString("security_barrier=true")})

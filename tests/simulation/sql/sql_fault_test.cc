@@ -56,6 +56,7 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, mixes_isolation_levels);
   if (has_calls) workload.AddCallsAndIncrements();
+  if (has_calls && GetActiveClusterVersion() >= 6) workload.AddTemporaryTableClients();
   std::optional<RandomResizes> resizes;
   if (has_resizes) resizes.emplace(cluster, faults, summary.counts);
   if (has_faults) {
@@ -161,6 +162,7 @@ void ExpectNoViolationsWithCalls(uint64_t seed_count, bool has_faults, bool has_
   const bool has_version_6 = totals["runs at version 6"] > 0;
   EXPECT_EQ(totals["coordinator_delegated_calls_total"] > 0, has_version_6);
   EXPECT_EQ(totals["data_increments_total"] > 0, has_version_6);
+  EXPECT_EQ(totals["checks of temporary tables"] > 0, has_version_6);
 }
 
 TEST(RandomCallTest, KeepsThePromises) {

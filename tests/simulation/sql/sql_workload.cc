@@ -102,6 +102,15 @@ void SqlWorkload::AddCallsAndIncrements() {
   }
 }
 
+void SqlWorkload::AddTemporaryTableClients() {
+  for (int count = 0; count < 2; ++count) {
+    tasks_
+        .emplace_back(RunTemporaryTableClient(
+            temporary_table_clients_.emplace_back(cluster_, loop_, history_)))
+        .Start();
+  }
+}
+
 Status SqlWorkload::CheckRecovery() {
   RETURN_IF_ERROR(CheckWritesResume());
   Simulation& simulation = cluster_.simulation;
@@ -141,6 +150,7 @@ Status SqlWorkload::Finish() {
 
 void SqlWorkload::CountResults(EventCounts& totals) const {
   constexpr std::array kOutcomeNames = {"aborted", "committed", "unknown outcome"};
+  totals["checks of temporary tables"] += temporary_table_check_count_;
   for (const TransactionRecord& transaction : history_.transactions) {
     const bool writes = std::ranges::any_of(
         transaction.statements,
@@ -190,6 +200,14 @@ Task<> SqlWorkload::RunCalls(RecordingClient& client) {
       co_await client.RunCall(generator_.GenerateCall(map));
     co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
   }
+}
+
+Task<> SqlWorkload::RunTemporaryTableClient(TemporaryTableClient& client) {
+  while (!is_stopped_) {
+    co_await client.RunTransaction();
+    co_await Sleep(loop_, cluster_.simulation.GetRandom().GenerateDuration({}, milliseconds(300)));
+  }
+  temporary_table_check_count_ += client.GetCheckCount();
 }
 
 Task<> SqlWorkload::RunEmptyTransactions(RecordingClient& client) {
@@ -260,6 +278,7 @@ Status SqlWorkload::ReadAllRows() {
 Status SqlWorkload::CloseConnections() {
   tasks_.clear();
   clients_.clear();
+  temporary_table_clients_.clear();
   if (cluster_.simulation.RunUntil([&] { return cluster_.GetConnectionCount() == 0; },
                                    kClientTimeout))
     return {};

@@ -4,6 +4,7 @@
 
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/sql/recording_client.h"
+#include "simulation/sql/temporary_table_client.h"
 #include "simulation/sql/transaction_generator.h"
 
 namespace snapshard::simulation {
@@ -18,6 +19,7 @@ class SqlWorkload {
 
   // Adds clients that call functions, and gives all clients increments of reservable columns.
   void AddCallsAndIncrements();
+  void AddTemporaryTableClients();
   bool HasHotRowClients() const { return has_hot_row_clients_; }
 
   // These require that the faults have ended, and return the first violation.
@@ -39,6 +41,7 @@ class SqlWorkload {
   // All clients that run this start their bursts at the same instants.
   Task<> RunBursts(RecordingClient& client, Statements (TransactionGenerator::*generate)());
   Task<> RunCalls(RecordingClient& client);
+  Task<> RunTemporaryTableClient(TemporaryTableClient& client);
   // Begins so many transactions that the coordinator takes IDs ahead of use, which enables
   // provisional snapshots and those that are read without the log.
   Task<> RunEmptyTransactions(RecordingClient& client);
@@ -65,6 +68,8 @@ class SqlWorkload {
   bool has_hot_row_clients_ = false;
   bool has_counters_ = false;
   std::list<RecordingClient> clients_;
+  std::list<TemporaryTableClient> temporary_table_clients_;
+  uint64_t temporary_table_check_count_ = 0;
   std::list<Task<>> tasks_;
 };
 

@@ -185,7 +185,8 @@ void WireConnection::HandleError(std::string_view body, Response& response) {
     response.error = error;
   } else if (!body.starts_with("SFATAL") ||
              !(error.HasCode(sql_state::kAdminShutdown) ||
-               error.HasCode(sql_state::kIdleInTransactionSessionTimeout))) {
+               error.HasCode(sql_state::kIdleInTransactionSessionTimeout) ||
+               (has_temporary_tables_ && error.GetError().code.GetText().starts_with("08")))) {
     history_.violations.push_back(fmt::format("a second or fatal error: {}", error.ToString()));
   }
 }

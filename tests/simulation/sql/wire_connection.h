@@ -37,6 +37,8 @@ class WireConnection final : private ByteStreamHandler {
   Task<Response> SendRequest(std::span<const Statement> statements, QueryMode mode,
                              bool omits_sync = false);
   void SendCancelRequest();
+  // The loss of those tables may then end the session.
+  void RecordTemporaryTables() { has_temporary_tables_ = true; }
   // A pending request ends when the server has closed its end too.
   void Disconnect() { stream_.ShutDownOutput(); }
 
@@ -63,6 +65,7 @@ class WireConnection final : private ByteStreamHandler {
   Condition has_event_;
   std::string input_;
   bool is_open_ = true;
+  bool has_temporary_tables_ = false;
   int32_t process_id_ = 0;
   uint32_t cancel_secret_ = 0;
   std::map<std::string, std::string> statement_names_;  // By text.

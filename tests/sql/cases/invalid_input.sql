@@ -76,7 +76,7 @@ CREATE FUNCTION get_length(items anyarray) RETURNS int LANGUAGE sql AS 'SELECT c
 -- expect: 0A000
 CREATE FUNCTION pg_temp.get_two() RETURNS int LANGUAGE sql AS 'SELECT 2';
 -- expect: 0A000
-CREATE TABLE pg_temp.scratch (id int);
+CREATE VIEW pg_temp.scratch AS SELECT 1;
 CREATE VIEW one_row AS SELECT 1 AS id;
 -- expect: 0A000
 ALTER VIEW one_row ALTER id SET DEFAULT 1;

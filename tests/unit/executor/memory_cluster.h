@@ -44,6 +44,10 @@ class MemoryCluster final : public TransactionService {
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Status> SkipIds(TransactionId /*end_id*/) override { Panic("unexpected call"); }
   TransactionId GetSkippedEndId() const override { return kInvalidTransactionId; }
+  Task<Result<std::unique_ptr<SessionLock>>> TryLockTemporaryIds(
+      ObjectId /*first_id*/, uint32_t /*id_count*/, Function<void()> /*on_loss*/) override {
+    Panic("MemoryCluster has no temporary IDs");
+  }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
   Task<Result<uint64_t>> EstimateRowCount(GroupId, StorageId) override { Panic("unexpected call"); }
   Task<Result<std::string>> SendGroupCommand(GroupId, GroupCommand) override {

@@ -34,7 +34,6 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"SELECT * FROM t TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"},
       {"SELECT 'a' COLLATE \"en_US\"", "collation \"en_US\""},
       {"SELECT xmlelement(name a)", "XML"},
-      {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE TABLE t (a int[][])", "a multidimensional array"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY hash"},
       {"CREATE TABLE t (a int) WITH (oids)", "storage parameter \"oids\""},

@@ -147,7 +147,14 @@ void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
     uncached_plans_.insert(uncached_plans_.begin(), plan);
     return;
   }
-  if (plans_.size() == kMaxPlansPerStatement) plans_.pop_back();
+  if (plans_.size() == kMaxPlansPerStatement) {
+    // The plans for sessions with temporary tables displace one another before a shared one.
+    const auto victim = std::ranges::find_if(plans_.rbegin(), plans_.rend(), [](const auto& other) {
+      const auto catalog = other->catalog.lock();
+      return catalog == nullptr || catalog->HasTemporaryObjects();
+    });
+    plans_.erase(std::prev(victim == plans_.rend() ? plans_.end() : victim.base()));
+  }
   plans_.insert(plans_.begin(), std::move(plan));
 }
 

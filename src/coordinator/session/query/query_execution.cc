@@ -1,6 +1,7 @@
 #include "coordinator/session/query/query_execution.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/stoppable_job.h"
 #include "coordinator/session/query/plan_variants.h"
@@ -254,6 +255,12 @@ bool WritesRows(const sql::ExecutablePlan& plan) {
   });
 }
 
+bool LocksOnlyTemporaryTables(const sql::ExecutablePlan& plan) {
+  auto locks =
+      plan.table_accesses.GetAccesses() | std::views::filter(&TableAccess::DependsOnDefinition);
+  return !locks.empty() && std::ranges::all_of(locks, IsTemporaryId, &TableAccess::table_id);
+}
+
 // A first statement under a provisional snapshot is instead started again by its caller.
 bool IsRestartable(const TransactionBlock& block, const PlannedStatement& plan) {
   return plan.acquires_locks && block.UsesStatementSnapshots() && !block.HasUnconfirmedSnapshot();
@@ -505,7 +512,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   const PlannedStatement& plan = *prepared.plan;
   if (plan.acquires_locks && !options.is_explained_only &&
-      (session.IsReadOnly() || session.GetCatalog().IsCommitted(kStandbyMarkerId))) {
+      (session.IsReadOnly() || session.GetCatalog().IsCommitted(kStandbyMarkerId)) &&
+      (session.block.HasImportedSnapshot() || !LocksOnlyTemporaryTables(*plan.plan))) {
     co_return MakeReadOnlyError(options.row_source != nullptr ? "COPY FROM"
                                 : plan.command == sql::CommandKind::kSelect
                                     ? "SELECT FOR UPDATE"

@@ -55,8 +55,8 @@ std::shared_ptr<CallProfile> FindCallProfile(SessionState& session, CompiledRout
       !session.variables.GetValues().delegates_calls ||
       GetActiveClusterVersion() < kDelegatedCallVersion ||
       caller->GetReadView().catalog != block.GetCatalog() ||
-      block.GetCatalog()->HasUncommittedChange() || block.GetPendingChecks() != nullptr ||
-      !block.GetTransaction().ListParticipants().empty())
+      block.GetCatalog()->HasUncommittedChange() || block.GetCatalog()->HasTemporaryObjects() ||
+      block.GetPendingChecks() != nullptr || !block.GetTransaction().ListParticipants().empty())
     return nullptr;
   return routine.GetProfile(block.GetCatalog(), session.GetAccessContext());
 }

@@ -79,6 +79,9 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
           }),
       client_deadline_(host.GetLoop(), [this] { HandleClientTimeout(); }) {
   prepared_statements.SetUndoLog(block.GetUndoLog());
+  block.GetTemporaryObjects().SetLossHandler([this](const Error& reason) {
+    if (connection.IsOpen()) Terminate(reason);
+  });
   client_deadline_.Set(kStartupTimeout);
 }
 
@@ -408,6 +411,7 @@ SessionActivity SessionState::DescribeActivity(bool includes_details) {
   // While a retry waits, the previous attempt's snapshot is still held.
   if (const Transaction* transaction = block.FindTransaction()) {
     activity.transaction_id = transaction->GetId();
+    activity.first_attempt_id = transaction->GetConflictHistory().age;
     activity.xmin = transaction->GetSnapshot().GetXmin();
   }
   if (!includes_details) return activity;

@@ -100,6 +100,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
   }
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(exported->bytes));
   FixSharedSnapshot(session);
+  block.RecordSnapshotImport();
   block.GetTransaction().ImportSnapshot(std::move(snapshot));
   co_return Status();
 }

@@ -6,6 +6,7 @@
 #include "coordinator/session/host/audit_log.h"
 #include "sql/catalog/change_conflicts.h"
 #include "sql/ddl/deferred_constraints.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/executor/triggers.h"
 
 namespace snapshard {
@@ -120,6 +121,8 @@ Task<Status> TransactionBlock::LoadCatalog() {
   if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
     catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
   catalog_.reset();
+  if (catalog.IsOk() && !temporary_objects_.IsEmpty()) [[unlikely]]
+    catalog = temporary_objects_.AddToCatalog(*std::move(catalog));
   if (!catalog.IsOk()) co_return catalog.GetStatus();
   CO_RETURN_IF_ERROR(roles_.CheckRolesExist(**catalog, variables_));
   catalog_ = *std::move(catalog);
@@ -186,6 +189,8 @@ bool TransactionBlock::BeginProvisionally(bool allows_retry) {
   if (conflict_ != nullptr && !allows_retry) return false;
   TransactionService& service = host_.GetTransactionService();
   auto catalog = GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
+  if (!temporary_objects_.IsEmpty() && catalog.IsOk() && *catalog != nullptr) [[unlikely]]
+    catalog = temporary_objects_.AddToCatalog(*std::move(catalog));
   if (!catalog.IsOk() || *catalog == nullptr ||
       !roles_.CheckRolesExist(**catalog, variables_).IsOk() || !admission_.TryAcquire())
     return false;
@@ -421,6 +426,12 @@ Task<Status> TransactionBlock::Commit() {
   portals_.CloseUnlessWithHold();
   if (!effects_.channel_commands.GetCommands().empty()) co_await prepare_channel_commands_();
   if (HasSnapshot()) {
+    if (catalog_->HasTemporaryObjects()) [[unlikely]] {
+      CO_ASSIGN_OR_RETURN(
+          catalog_, co_await interrupter_.RunInterruptibly(sql::RunCommitActions(
+                        catalog_, *transaction_,
+                        std::bind_front(&TemporaryObjects::ReserveIds, &temporary_objects_))));
+    }
     CO_RETURN_IF_ERROR(AddDefinitionsToCommit());
     if (catalog_->HasUncommittedChange()) {
       transaction_->SetCatalogChange(sql::MakeCommittableChange(*catalog_));
@@ -430,6 +441,7 @@ Task<Status> TransactionBlock::Commit() {
     Status status = co_await transaction_->Commit();
     is_committing_ = false;
     if (has_run_ddl_) AuditCommit(host_, transaction_->GetId(), status);
+    if (catalog_->HasUncommittedChange()) temporary_objects_.RecordCommit(catalog_, status);
     if (status.HasCode(sql_state::kTransactionResolutionUnknown) &&
         !effects_.channel_commands.GetCommands().empty())
       apply_channel_commands_(/*is_outcome_known=*/false);
@@ -491,7 +503,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   snapshot_use_ = SnapshotUse::kNone;
   has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
   is_commit_requested_ = has_locking_statement_ = false;
-  has_unconfirmed_undo_ = false;
+  has_unconfirmed_undo_ = has_imported_snapshot_ = false;
 }
 
 void TransactionBlock::End(bool is_committed) {
@@ -501,6 +513,7 @@ void TransactionBlock::End(bool is_committed) {
     row_lock_release_ = transaction_->TrackRowLockRelease();
   }
   DestroyTransaction();
+  temporary_objects_.ReleaseUnusedIds();
 }
 
 void TransactionBlock::DestroyTransaction() {

@@ -17,6 +17,7 @@
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
 #include "coordinator/session/state/stage_clock.h"
+#include "coordinator/session/state/temporary_objects.h"
 #include "coordinator/session/state/undo_log.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
@@ -205,6 +206,10 @@ class TransactionBlock {
   // Null unless the transaction has used a deferrable constraint.
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return effects_.pending_checks; }
   ChannelCommands& GetChannelCommands() { return effects_.channel_commands; }
+  TemporaryObjects& GetTemporaryObjects() { return temporary_objects_; }
+  // A transaction with an imported snapshot cannot write a temporary table either.
+  void RecordSnapshotImport() { has_imported_snapshot_ = true; }
+  bool HasImportedSnapshot() const { return has_imported_snapshot_; }
   UndoLog& GetUndoLog() { return undo_log_; }
   // It is called after a transaction with such commands has committed, or may have.
   // `prepare` is awaited before that commit.
@@ -343,6 +348,7 @@ class TransactionBlock {
   Portals& portals_;
   Interrupter& interrupter_;
   AdmissionControl::Ticket& admission_;
+  TemporaryObjects temporary_objects_{host_.GetTransactionService()};
   std::unique_ptr<Transaction> transaction_;
   StageClock stage_clock_{host_.GetLoop(), host_.GetLatencyRecorder(), transaction_};
   std::shared_ptr<const sql::Catalog> catalog_;
@@ -377,6 +383,7 @@ class TransactionBlock {
   int routine_scope_count_ = 0;  // Those with a snapshot of their own.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
+  bool has_imported_snapshot_ = false;
   bool has_locking_statement_ = false;
   bool starts_with_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;

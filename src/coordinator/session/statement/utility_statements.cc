@@ -16,6 +16,7 @@
 #include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/statement/maintenance_options.h"
 #include "runtime/loop_computation.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"
@@ -174,6 +175,8 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
       session_.GetSequenceState().Discard();
     }
+    if (statement.kind == Kind::kAll || statement.kind == Kind::kTemporary)
+      CO_RETURN_IF_ERROR(co_await DiscardTemporaryObjects());
     if (statement.kind != Kind::kAll) co_return Status();
     // No rollback may restore the previous role and variables.
     if (!position_.has_other_statements) co_return co_await block_.Commit();
@@ -374,9 +377,10 @@ class UtilityRunner {
             {session_.host.GetTransactionService(), block_.GetTransaction(), block_.GetCatalog(),
              access, session_, evaluation, is_only_statement, run_interruptibly,
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
-             [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
-             session_.GetAdministratorName(), portal_.prepared->parameter_types,
-             portal_.prepared->statement->GetVariableNames(),
+             [this] { return block_.RefreshUnusedSnapshot(); },
+             std::bind_front(&TemporaryObjects::ReserveIds, &block_.GetTemporaryObjects()),
+             session_.identity.user, session_.GetAdministratorName(),
+             portal_.prepared->parameter_types, portal_.prepared->statement->GetVariableNames(),
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop())),
              session_.variables.GetValues().min_parallel_row_count, &session_.host.GetLoop(),
              std::bind_front(AuditTableAccesses, std::ref(session_),
@@ -483,6 +487,19 @@ class UtilityRunner {
   Task<Status> WaitForLockReleases() { return ConfirmLockReleases(session_, Status()); }
 
   Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }
+
+  Task<Status> DiscardTemporaryObjects() {
+    if (block_.HasSnapshot() ? !session_.GetCatalog().HasTemporaryObjects()
+                             : block_.GetTemporaryObjects().IsEmpty())
+      co_return Status();
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    RecordBindVisibility(session_);
+    CO_ASSIGN_OR_RETURN(auto catalog, sql::DropTemporaryObjects(session_.GetCatalog()));
+    if (const auto& checks = block_.GetPendingChecks())
+      CO_RETURN_IF_ERROR(sql::CheckDdlKeepsPendingKeys(*checks, session_.GetCatalog(), *catalog));
+    block_.GetCatalog() = std::move(catalog);
+    co_return Status();
+  }
 
   Task<Status> RunInterruptibly(Task<Status> task) {
     co_return co_await session_.interrupter.RunInterruptibly(std::move(task));

@@ -1,0 +1,128 @@
+"""Temporary tables beside other sessions, backups, the feed and a standby."""
+
+import psycopg
+import pytest
+
+from support.cluster import run_snapshard
+from test_archive import Archive, enable_archive
+from test_change_feed import open_feed
+from test_databases import get_outcome
+from test_standby import create_standby, wait_until_applied
+
+SECRET_TABLE = """CREATE TEMP TABLE drafts (id serial PRIMARY KEY, note text UNIQUE);
+                  INSERT INTO drafts (note) SELECT 'SECRET' || generate_series(1, {})"""
+
+
+def has_secret(directory):
+    return any(b"SECRET" in path.read_bytes() for path in directory.rglob("*") if path.is_file())
+
+
+def check_session_ends(session, statement):
+    with pytest.raises(psycopg.OperationalError, match="has invalidated a temporary table"):
+        session.execute(statement)
+    assert session.closed
+
+
+def test_other_sessions_see_no_temporary_table_and_no_catalog_change(cluster, connection):
+    connection.execute("CREATE TABLE public.drafts AS SELECT 'permanent' AS note")
+    first, second, other = cluster.connect(0), cluster.connect(1), cluster.connect(1)
+    # The import of a snapshot fails after any change of the catalog, as does this transaction.
+    connection.execute("BEGIN; CREATE ROLE temporary_tester")
+    snapshot = other.execute("BEGIN; SELECT pg_export_snapshot()")
+    snapshot.nextset()
+    first.execute(SECRET_TABLE.format(1))
+    second.execute(SECRET_TABLE.format(2))
+    second.execute("CREATE TEMP TABLE dropped ON COMMIT DROP AS TABLE drafts")
+    assert [get_outcome(session, "SELECT count(*) FROM drafts") for session in (first, second)] == [
+        [(1,)], [(2,)]]
+    importer = cluster.connect(0)
+    importer.execute(f"BEGIN; SET TRANSACTION SNAPSHOT '{snapshot.fetchone()[0]}'; COMMIT")
+    assert get_outcome(importer, "TABLE drafts") == [("permanent",)]
+    assert get_outcome(importer, "TABLE pg_temp_1.drafts") == "42P01"
+    assert get_outcome(importer, "SELECT 1 FROM pg_class WHERE relpersistence = 't'") == []
+    connection.execute("COMMIT")
+    other.execute("COMMIT")
+    first.execute("DISCARD ALL")
+    assert get_outcome(first, "TABLE drafts") == [("permanent",)]
+    connection.execute("DROP TABLE public.drafts; DROP ROLE temporary_tester")
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "read committed"])
+def test_a_transaction_with_temporary_ddl_survives_other_ddl(cluster, connection, level):
+    session = cluster.connect(1)
+    session.execute(f"BEGIN ISOLATION LEVEL {level}; {SECRET_TABLE.format(1)}; SAVEPOINT first")
+    for statement in ("INSERT INTO drafts DEFAULT VALUES", "CREATE INDEX ON drafts (id, note)",
+                      "TRUNCATE drafts", "ROLLBACK TO first", "COMMIT",
+                      "INSERT INTO drafts DEFAULT VALUES"):
+        connection.execute("CREATE OR REPLACE VIEW unrelated AS SELECT 1")
+        session.execute(statement)
+    assert get_outcome(session, "SELECT note FROM drafts ORDER BY id") == [("SECRET1",), (None,)]
+
+
+@pytest.mark.parametrize("change, expected_outcome", [
+    ("ALTER TYPE kind ADD VALUE 'b'", [("b", 2, 4)]),
+    ("ALTER TYPE kind ADD VALUE 'b'; ALTER DOMAIN amount ADD CHECK (VALUE < 2)", "23514"),
+    ("ALTER TYPE kind ADD VALUE 'b'; ALTER FUNCTION twice RENAME TO double", [("b", 2, 4)]),
+    ("ALTER TYPE kind RENAME VALUE 'a' TO 'b'", None),
+    ("DROP DOMAIN amount", None),
+    ("CREATE OR REPLACE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'",
+     None),
+])
+def test_a_temporary_table_follows_its_types_or_ends_its_session(cluster, connection, change,
+                                                                 expected_outcome):
+    connection.execute("""DROP TYPE IF EXISTS kind, amount; DROP FUNCTION IF EXISTS twice, double;
+        CREATE TYPE kind AS ENUM ('a'); CREATE DOMAIN amount AS int;
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'""")
+    session = cluster.connect(1)
+    session.execute("""CREATE TEMP TABLE typed (kind kind, amount amount,
+                                                total int GENERATED ALWAYS AS (twice(amount)) STORED);
+                       INSERT INTO typed VALUES ('a', 1)""")
+    connection.execute(change)
+    statement = "INSERT INTO typed VALUES ('b', 2) RETURNING *"
+    if expected_outcome is None:
+        check_session_ends(session, statement)
+    else:
+        assert get_outcome(session, statement) == expected_outcome
+
+
+def test_a_temporary_table_gives_no_privilege(cluster, connection):
+    connection.execute("""CREATE USER temporary_owner PASSWORD 'secret';
+        CREATE TABLE limits AS SELECT 5 AS amount;
+        CREATE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+        SET search_path = public AS 'BEGIN RETURN (TABLE limits); END'""")
+    session = cluster.connect(user="temporary_owner", password="secret")
+    session.execute("CREATE TEMP TABLE limits AS SELECT 1000 AS amount")
+    assert get_outcome(session, "SELECT get_limit()") == "42501"
+    connection.execute("ALTER FUNCTION get_limit SET search_path = public, pg_temp")
+    assert get_outcome(session, "SELECT get_limit()") == [(5,)]
+
+    connection.execute("REVOKE TEMPORARY ON DATABASE snapshard FROM PUBLIC")
+    assert get_outcome(session, "CREATE TEMP TABLE denied ()") == "42501"
+    connection.execute("GRANT TEMPORARY ON DATABASE snapshard TO PUBLIC")
+
+    administrator = cluster.connect(1)
+    administrator.execute("SET ROLE temporary_owner; CREATE TEMP TABLE owned (); RESET ROLE")
+    connection.execute("DROP ROLE temporary_owner")
+    check_session_ends(administrator, "TABLE owned")
+
+
+def test_no_backup_feed_or_standby_has_a_temporary_row(start_cluster, tmp_path):
+    cluster = start_cluster(groups=1)
+    archive = Archive(tmp_path / "archive")
+    archive.location.mkdir()
+    enable_archive(cluster, archive.location)
+    connection, session = cluster.connect(0), cluster.connect(1)
+    with create_standby(archive, tmp_path) as standby, \
+            open_feed(cluster.get_urls()[0], connection, "CREATE TABLE t (id int)") as feed:
+        session.execute(SECRET_TABLE.format(3) + """;
+            CREATE TEMP TABLE large AS SELECT 'SECRET' || generate_series(1, 5000);
+            CREATE TABLE kept (id int); INSERT INTO kept SELECT id FROM drafts WHERE id = 1""")
+        changes = feed.read_changes(connection)
+        assert len(changes) == 1 and "SECRET" not in str(changes)
+        wait_until_applied(standby)
+        assert get_outcome(standby.connect(), "TABLE kept") == [(1,)]
+        assert has_secret(cluster.directory / "data")
+        assert not has_secret(standby.directory / "data")
+    run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path / "backup")
+    assert not any(b"drafts" in path.read_bytes()
+                   for path in (tmp_path / "backup").rglob("*") if path.is_file())
