@@ -82,3 +82,19 @@ def test_the_views_of_monitoring_agents_follow_the_sessions(cluster, connection,
         ("max_index_keys", "integer"), ("row_security", "bool"), ("work_mem", "string")]
     assert connection.execute("""SELECT pg_wal_lsn_diff(replay_lsn, pg_lsn('0/0'))
                                  FROM pg_stat_replication""").fetchall() == []
+
+
+def test_index_keys_have_the_operator_classes_of_postgresql(connection, postgresql_connection):
+    rows = []
+    for session in (connection, postgresql_connection):
+        session.execute("""CREATE TYPE state AS ENUM ('new');
+            CREATE TABLE orders (id bigint PRIMARY KEY, code varchar(9), state state, tags text[],
+                                 details jsonb, placed_at timestamptz);
+            CREATE INDEX ON orders (code, state, lower(code), placed_at);
+            CREATE INDEX ON orders USING gin (details jsonb_path_ops);
+            CREATE INDEX ON orders USING gin (tags)""")
+        rows.append(session.execute("""
+            SELECT indexrelid::regclass::text, opcname, opcdefault FROM pg_index
+            JOIN pg_opclass c ON c.oid = ANY (indclass)
+            WHERE indrelid = 'orders'::regclass ORDER BY 1, 2""").fetchall())
+    assert rows[0] == rows[1] and len(rows[0]) == 6

@@ -119,10 +119,12 @@ void WriteIndex(RowWriter& writer, const TableDefinition& table, const IndexDefi
     numbers.push_back(Value::FromInteger(position + 1));
   Row options;
   Row collations;
+  Row class_ids;
   std::vector<std::string> expressions;
   for (const IndexKey& key : index.keys) {
     options.push_back(
         Value::FromInteger((key.order.is_descending ? 1 : 0) | (key.order.is_nulls_first ? 2 : 0)));
+    class_ids.push_back(Value::FromInteger(GetOperatorClassId(index, class_ids.size())));
     const auto declared = index.collations.find(collations.size());
     const std::string collation = declared != index.collations.end() ? declared->second
                                   : key.GetColumn() ? table.columns[*key.GetColumn()].collation
@@ -143,7 +145,7 @@ void WriteIndex(RowWriter& writer, const TableDefinition& table, const IndexDefi
                  {"indisvalid", index.state == BuildState::kValid},
                  {"indkey", Value::FromArray(numbers, 0)},
                  {"indcollation", Value::FromArray(collations, 0)},
-                 {"indclass", Value::FromArray(Row(index.keys.size(), Value::FromInteger(0)), 0)},
+                 {"indclass", Value::FromArray(class_ids, 0)},
                  {"indoption", Value::FromArray(options, 0)},
                  {"indexprs", expressions.empty() ? Value()
                                                   : Value::FromString(fmt::to_string(

@@ -90,7 +90,7 @@ std::span<const SystemTable> GetSystemTables() {
        "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool "
        "ispopulated:bool definition:text"},
       {2615, "pg_namespace", WriteNamespaces, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},
-      {2616, "pg_opclass", nullptr,
+      {2616, "pg_opclass", WriteOperatorClasses,
        "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
        "opcintype:oid opcdefault:bool opckeytype:oid"},
       {2617, "pg_operator", nullptr,

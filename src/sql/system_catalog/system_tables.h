@@ -111,6 +111,10 @@ void WriteAttributes(RowWriter& writer);
 void WriteClasses(RowWriter& writer);
 void WriteConstraints(RowWriter& writer);
 void WriteDefaults(RowWriter& writer);
+// Only those that an index uses.
+void WriteOperatorClasses(RowWriter& writer);
+// The OID of the class of the key at `key_index`.
+ObjectId GetOperatorClassId(const IndexDefinition& index, size_t key_index);
 void WriteDescriptions(RowWriter& writer);
 void WriteDistribution(RowWriter& writer);
 void WriteIndexes(RowWriter& writer);
