@@ -75,7 +75,7 @@ def test_a_temporary_table_follows_its_types_or_ends_its_session(cluster, connec
         CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'""")
     session = cluster.connect(1)
     session.execute("""CREATE TEMP TABLE typed (kind kind, amount amount,
-                                                total int GENERATED ALWAYS AS (twice(amount)) STORED);
+                           total int GENERATED ALWAYS AS (twice(amount)) STORED);
                        INSERT INTO typed VALUES ('a', 1)""")
     connection.execute(change)
     statement = "INSERT INTO typed VALUES ('b', 2) RETURNING *"
