@@ -120,6 +120,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Refusing what release 0.5.0 accepted](strict-input.md)
 - [Indexes whose selectivity is unknown](trial-plans.md)
 - [Statistics from samples, and plans for parameter values](statistics.md)
+- [GIN indexes and global non-unique indexes](index-kinds.md)
 
 ## Runtime and operations
 

@@ -44,7 +44,34 @@ The planner guessed every selectivity, and made one plan for all values. It read
 
 Sorted batches behind an index, with 1,000,000 rows and a cache of 32 MB: 3,000 uncached rows take 84 to 138 ms instead of 305 to 358 ms. Cached rows take as long as before.
 
+## An independent test
+
+Thirty queries after the shapes in Gitea, Redmine, Mastodon, Discourse, Django and billing applications were written without a look at the planner (`benchmarks/application_queries.sql`).
+The target is 3 times PostgreSQL's time plus 1 ms, with 100,000 and 1,000,000 rows in the largest table, as literals and prepared. **25 met it before any fix, and 30 after.**
+The second figure is no longer independent. The file's last six queries are the kinds that an earlier test had left slow.
+
+Literals, 1,000,000 rows unless noted, 4 groups, at a load of about 40 on 32 cores. The minimum of up to 48 alternating runs, in ms. Single passes at a load of 50 had up to 6 of the 30 above the target.
+
+| Kind | Change | Before | After | PostgreSQL 15 |
+|---|---|---|---|---|
+| Page with `IN (subquery)` in an `OR` | The groups' rows stay merged above the filter | 8.0 | 1.3 | 1.9 |
+| Page with a selective filter | A group first sends only its share of the page | 2.6 | 1.8 | 0.53 |
+| Timeline of followed accounts | Each look-up ends after a page | 9.5 | 1.1 | 1.7 |
+| Page by a key that equals an indexed one of another table | The equal column supplies the order | 2.3 | 0.78 | 0.37 |
+| `DISTINCT` page of a join, 100,000 rows | A cost replaces the fixed discount for starting with the sorted table | 4.9 | 0.9 | 0.76 |
+| `dense_rank() <= 2` | A limit that counts peer groups | 77 | 0.83 | 0.15 |
+| `EXISTS` over a join across shards, 101 outer rows | Batches of candidates | 59 to 91 | 12 to 24 | 12 |
+| The same under `LIMIT 20`, with 500 candidates for each row | The same, and the adaptive join delays its scan | 34 to 50 | 16 to 33 | 24, prepared 0.75 |
+| `OFFSET 2000`, 100,000 rows | The sort has a cost | 5.4 | 2.2 | 0.52 |
+
+- Delaying the adaptive join's scan alone made the `EXISTS` with 101 rows slower, 116 ms instead of 65: each outer row took 8 round trips.
+- With 128 candidates instead of 256, it took 120 ms: rows with 35 candidates exceeded the limit of 32, and ran alone.
+- Dividing the first chunk also for a grouped page doubled its time, because every group has all keys of the page.
+
+About 300 statements tried to break function expansion, plan variants and limits below windows, and to read estimates and counters under row-level security. They found one bug: after 100 expansions a call stayed a call,
+so `GROUP BY` no longer matched it. Expansion also accepts `SELECT a + 1 ... GROUP BY f(a)` if `f` is `a + 1`, which PostgreSQL refuses.
+
 ## What remains
 
-Of 40 further application queries, 4 take over 3 times PostgreSQL's time plus 1 ms: `EXISTS` over a join across shards (76 ms against 1.1), a filter on `dense_rank()` (472 against 0.3),
-`OFFSET 2000` (8.7 against 0.8) and a grouped page (3.6 against 0.36).
+- A look-up by a local index costs a seek on every group, 5 to 8 µs for each outer row on 4 groups. That keeps the prepared `EXISTS` under a `LIMIT` at 20 to 50 times PostgreSQL's time, and the other one at up to 7 times with 100,000 rows. A [global index](index-kinds.md) avoids those seeks.
+- No scan takes its columns from an index's entries, so each row is fetched. A large `OFFSET` and a grouped page are therefore close to the target's limit.

@@ -262,7 +262,10 @@ class LimitOperator final : public NodeOperator<physical::Limit> {
     if (next_index_ < start)
       row_count_hint = std::min<uint64_t>(kBatchRowCount, row_count_hint + start - next_index_);
     // Past the end only ties are read, and each of them may be the last.
-    row_count_hint = std::min<uint64_t>(row_count_hint, next_index_ < end ? end - next_index_ : 1);
+    const uint64_t remaining_count =
+        next_index_ < end ? std::min<uint64_t>(end - next_index_, kBatchRowCount) : 1;
+    row_count_hint = std::min<uint64_t>(
+        row_count_hint, remaining_count * (operation_.counts_peer_groups ? kPeerGroupRowCount : 1));
     CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
     state_.AddWork(batch.GetRowCount());
     KeepRows(batch, start, end);
@@ -273,6 +276,8 @@ class LimitOperator final : public NodeOperator<physical::Limit> {
   }
 
  private:
+  static constexpr uint64_t kPeerGroupRowCount = 16;  // A guess.
+
   void KeepRows(RowBatch& batch, uint64_t start, uint64_t end) {
     const Positions ties = operation_.tie_keys;
     size_t kept_row_count = 0;

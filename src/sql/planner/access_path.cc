@@ -33,6 +33,7 @@ constexpr double kBroadcastCost = 50;
 
 // These apply with statistics, and are in scanned rows.
 constexpr double kGroupSeekCost = 16;
+constexpr double kComparisonCost = 0.5;
 // The fetch of a row through an index costs more once a group's part of the table exceeds its
 // cache.
 constexpr double kCachedFetchCost = 8;
@@ -217,6 +218,11 @@ class PathBuilder {
       }
       const double risk = kept_share < kMinRisklessSelectivity ? kLateMatchRisk : 0;
       cost = std::min(cost, scanned_count * fetch_cost + risk * path.range_row_count);
+    } else if (preference_.has_limit) {
+      // Each group sorts the rows of the page and its OFFSET.
+      const double sorted_count =
+          std::min(preference_.limit_row_count, path.estimate.row_count / asked_group_count);
+      cost += asked_group_count * sorted_count * std::log2(sorted_count + 1) * kComparisonCost;
     }
     path.estimate.cost = cost + kGroupSeekCost * (asked_group_count - 1);
   }

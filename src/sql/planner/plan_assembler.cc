@@ -89,6 +89,13 @@ bool IsSmallBroadcast(const PhysicalNode& node) {
          remote->call.route.kind == RouteKind::kAllGroups;
 }
 
+// The result of each group can then have all keys of a page.
+bool GroupsRows(const PhysicalNode& node) {
+  return std::holds_alternative<physical::Aggregate>(node.operation) ||
+         std::holds_alternative<physical::Distinct>(node.operation) ||
+         (!node.children.empty() && GroupsRows(node.children[0]));
+}
+
 // Returns the node from which each run of `node`, the right child of `apply`, gets its rows.
 PhysicalNode& FindRowSource(PhysicalNode& node, const physical::Apply& apply,
                             ExecutablePlan& plan) {
@@ -399,8 +406,8 @@ void PlanAssembler::Gather(Subplan& plan, FragmentResult result) {
     remote.partitions_key_array =
         std::ranges::count(ListParameterUses(plan.node), (*plan.route.key)->index) == 1;
   }
-  remote.divides_first_chunk =
-      plan.is_large_scan && !remote.merge_keys.empty() && !plan.acquires_locks;
+  remote.divides_first_chunk = plan.is_large_scan && !remote.merge_keys.empty() &&
+                               !plan.acquires_locks && !GroupsRows(plan.node);
   FragmentPlan fragment{
       .root = std::move(plan.node), .result = result, .is_large_scan = plan.is_large_scan};
   remote.call = EncodeFragment(fragment, std::move(plan.route), plan.acquires_locks);
