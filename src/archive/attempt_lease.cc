@@ -77,6 +77,20 @@ Status RemoveLease(const GroupArchive& archive, const Manifest& attempt) {
   return {};
 }
 
+Result<std::vector<Manifest>> ListOpenAttempts(const GroupArchive& archive, BackupNumber number) {
+  ASSIGN_OR_RETURN(const auto attempts, ListRevocableAttempts(archive));
+  std::vector<Manifest> open_attempts;
+  for (const Manifest& attempt : attempts) {
+    if (attempt.number != number) continue;
+    const std::string prefix = archive.GetChunkPrefix(attempt);
+    ASSIGN_OR_RETURN(const bool is_leased, HasObject(archive.GetStore(), prefix + kLeaseSuffix));
+    ASSIGN_OR_RETURN(const bool is_publishing,
+                     HasObject(archive.GetStore(), prefix + kPublishingSuffix));
+    if (is_leased && !is_publishing) open_attempts.push_back(attempt);
+  }
+  return open_attempts;
+}
+
 Status RemoveUnfinishedAttempts(const GroupArchive& archive) {
   ASSIGN_OR_RETURN(const auto attempts, ListRevocableAttempts(archive));
   for (const Manifest& attempt : attempts) RETURN_IF_ERROR(RemoveAttempt(archive, attempt));

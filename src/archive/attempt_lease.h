@@ -13,6 +13,8 @@ Status CreateLease(const GroupArchive& archive, const Manifest& attempt);
 Status ConfirmLease(const GroupArchive& archive, const Manifest& attempt);
 // Follows the manifest.
 Status RemoveLease(const GroupArchive& archive, const Manifest& attempt);
+// Returns the attempts at base backup `number` whose lease is neither revoked nor being confirmed.
+Result<std::vector<Manifest>> ListOpenAttempts(const GroupArchive& archive, BackupNumber number);
 
 // Revokes the lease of each attempt without a manifest, and removes its objects unless it has
 // begun to confirm that lease. It writes nothing, so it works in a full archive.

@@ -142,7 +142,7 @@ Task<Status> BaseBackupWriter::RunRound() {
   const auto plan_backup = [&] { return PlanBackup(*head, now, manifest); };
   CO_ASSIGN_OR_RETURN(const bool is_due, co_await AwaitBlockingCall(loop, *worker_, plan_backup));
   if (!is_due) co_return Status();
-  manifest.attempt_id = loop.GenerateRandom();
+  CO_RETURN_IF_ERROR(co_await SelectAttempt(manifest));
   const Status status = co_await WriteBackup(manifest);
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(
       loop, *worker_, [&] { return environment_.file_system.Remove(checkpoint_directory_); }));
@@ -229,6 +229,16 @@ const BucketLayout* BaseBackupWriter::FindLayout() const {
   return manager_state_ != nullptr ? manager_state_->GetLayout().get() : nullptr;
 }
 
+Task<Status> BaseBackupWriter::SelectAttempt(Manifest& manifest) {
+  manifest.attempt_id = environment_.loop.GenerateRandom();
+  progress_.reset();
+  if (manager_state_ != nullptr || GetActiveClusterVersion() < 6) co_return Status();
+  const uint16_t member_index = environment_.node_id.index;
+  progress_ = {member_index, log_.GetEpoch().member_generations[member_index]};
+  co_return co_await AwaitBlockingCall(
+      environment_.loop, *worker_, [&] { return ResumeAttempt(archive_, manifest, *progress_); });
+}
+
 Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   EventLoop& loop = environment_.loop;
   std::string state;
@@ -307,6 +317,8 @@ Status BaseBackupWriter::RemoveOtherAttempts(const Manifest& manifest) {
       const auto stored_manifest,
       ReadObject<Manifest>(archive_.GetStore(), archive_.GetManifestKey(manifest.number)));
   RETURN_IF_ERROR(RemoveLease(archive_, manifest));
+  if (progress_ && stored_manifest.attempt_id == manifest.attempt_id)
+    RETURN_IF_ERROR(RemoveUnusedChunks(archive_, stored_manifest));
   return RemoveChunks(archive_, stored_manifest, /*selects_attempt=*/false);
 }
 
@@ -328,12 +340,15 @@ Task<Status> BaseBackupWriter::AwaitCurrentManagerState() {
 Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
   std::vector<Manifest::File> previous_files;
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(environment_.loop, *worker_, [&]() -> Status {
-    RETURN_IF_ERROR(CreateLease(archive_, manifest));
+    // A lease that has been revoked since must stay so.
+    if (!progress_ || progress_->restart_count == 0)
+      RETURN_IF_ERROR(CreateLease(archive_, manifest));
     has_lease_ = true;
     ASSIGN_OR_RETURN(previous_files, ListReusableFiles(archive_, manifest));
     return {};
   }));
-  co_return co_await checkpoint_uploader_.UploadFiles(manifest, std::move(previous_files));
+  co_return co_await checkpoint_uploader_.UploadFiles(manifest, std::move(previous_files),
+                                                      progress_);
 }
 
 Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {
@@ -388,7 +403,8 @@ Result<bool> BaseBackupWriter::HasGroupLog(const GroupArchive& archive, LogIndex
 
 Task<Status> BaseBackupWriter::RemoveFailedAttempt() {
   if (!failed_attempt_) co_return Status();
-  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(environment_.loop, *worker_, [this] {
+  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(environment_.loop, *worker_, [this]() -> Status {
+    RETURN_IF_ERROR(RemoveProgress(archive_, *failed_attempt_));
     return RemoveChunks(archive_, *failed_attempt_, /*selects_attempt=*/true);
   }));
   failed_attempt_.reset();

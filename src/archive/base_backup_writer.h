@@ -41,6 +41,9 @@ class BaseBackupWriter {
   Result<bool> FindGroupParts(Manifest& manifest);
   // Null on a data node, and until the first resize.
   const BucketLayout* FindLayout() const;
+  // Sets `progress_`, and manifest.attempt_id to that of an attempt that a restart has interrupted,
+  // or else to a new one.
+  Task<Status> SelectAttempt(Manifest& manifest);
   Task<Status> WriteBackup(Manifest manifest);
   Status CheckGroupsAreUnchanged(const Manifest& manifest) const;
   // Returns once the state has each step that was committed before the call.
@@ -75,8 +78,10 @@ class BaseBackupWriter {
   bool is_store_confirmed_ = false;
   std::vector<Manifest> group_parts_;       // Of the base backup that the managers write.
   std::optional<Manifest> failed_attempt_;  // No manifest refers to its chunks.
-  bool has_lease_ = false;                  // Of the current attempt.
-  bool has_upload_failed_ = false;          // Since the last removal of unfinished attempts.
+  std::optional<AttemptProgress>
+      progress_;                    // At the start of the current attempt, if it can resume.
+  bool has_lease_ = false;          // Of the current attempt.
+  bool has_upload_failed_ = false;  // Since the last removal of unfinished attempts.
   std::atomic<Timestamp> last_backup_time_ = GetTimestamp();
   GaugeSampler sampler_;
   Task<> task_;

@@ -23,6 +23,9 @@ constexpr int kMaxBackoffFactor = 8;
 // A file is uploaded again after this many base backups, which bounds the effect of a damaged
 // chunk.
 constexpr BackupNumber kMaxSharingBackupCount = 7;
+// The progress is recorded at the end of the file that exceeds this many chunks since the last
+// time.
+constexpr size_t kMinRecordedChunkCount = 32;
 
 }  // namespace
 
@@ -36,18 +39,22 @@ struct CheckpointUploader::JobQueue {
 };
 
 Task<Status> CheckpointUploader::UploadFiles(Manifest& manifest,
-                                             std::vector<Manifest::File> previous_files) {
+                                             std::vector<Manifest::File> previous_files,
+                                             std::optional<AttemptProgress> progress) {
+  if (progress)
+    std::ranges::move(std::exchange(progress->files, {}), std::back_inserter(previous_files));
   while (workers_.size() < kWorkerCount) {
     workers_.push_back(
         environment_.loop.CreateWorker({.name = "archive-chunk", .is_low_priority = true}));
   }
-  const Status status = co_await TransferChunks(manifest, previous_files);
+  const Status status = co_await TransferChunks(manifest, previous_files, progress);
   workers_.clear();
   co_return status;
 }
 
 Task<Status> CheckpointUploader::TransferChunks(Manifest& manifest,
-                                                const std::vector<Manifest::File>& previous_files) {
+                                                const std::vector<Manifest::File>& previous_files,
+                                                std::optional<AttemptProgress>& progress) {
   std::vector<Chunk> chunks;
   CO_RETURN_IF_ERROR(
       co_await RunInParallel(1, [&](size_t) { return ListFiles(manifest, chunks); }));
@@ -80,29 +87,48 @@ Task<Status> CheckpointUploader::TransferChunks(Manifest& manifest,
     return hash_chunk(*selected_chunks[index]).GetStatus();
   }));
 
-  selected_chunks.clear();
+  std::vector<size_t> new_file_indexes;
   for (size_t file_index = 0; file_index < files.size(); ++file_index) {
     const Manifest::FileChunks* previous = find_previous(file_index);
     if (previous != nullptr && previous->checksum == hash_file(file_index)) {
       files[file_index].chunks = *previous;
-      continue;
+      if (progress && previous->backup_number == manifest.number)
+        progress->files.push_back(files[file_index]);
+    } else {
+      new_file_indexes.push_back(file_index);
     }
-    const auto file_chunks = std::ranges::equal_range(chunks, file_index, {}, &Chunk::file_index);
-    files[file_index].chunks = {manifest.number, manifest.attempt_id, selected_chunks.size() + 1,
-                                file_chunks.size()};
-    for (Chunk& chunk : file_chunks) selected_chunks.push_back(&chunk);
   }
-  CO_RETURN_IF_ERROR(co_await RunInParallel(selected_chunks.size(), [&](size_t index) -> Status {
+
+  uint64_t first_index = progress ? progress->GetFirstChunkIndex() : 1;
+  const auto upload_chunk = [&](size_t index) -> Status {
     ASSIGN_OR_RETURN(const std::string bytes, hash_chunk(*selected_chunks[index]));
-    return WriteObjectBody(archive_.GetStore(), archive_.GetChunkKey(manifest, index + 1), bytes,
-                           WriteMode::kReplace);
-  }));
+    return WriteObjectBody(archive_.GetStore(), archive_.GetChunkKey(manifest, first_index + index),
+                           bytes, WriteMode::kReplace);
+  };
+  for (std::span rest(new_file_indexes); !rest.empty(); first_index += selected_chunks.size()) {
+    selected_chunks.clear();
+    size_t file_count = 0;
+    while (file_count < rest.size() && selected_chunks.size() < kMinRecordedChunkCount) {
+      const size_t file_index = rest[file_count++];
+      const auto file_chunks = std::ranges::equal_range(chunks, file_index, {}, &Chunk::file_index);
+      files[file_index].chunks = {manifest.number, manifest.attempt_id,
+                                  first_index + selected_chunks.size(), file_chunks.size()};
+      for (Chunk& chunk : file_chunks) selected_chunks.push_back(&chunk);
+    }
+    CO_RETURN_IF_ERROR(co_await RunInParallel(selected_chunks.size(), upload_chunk));
+    for (const size_t file_index : rest.first(file_count)) {
+      files[file_index].chunks->checksum = hash_file(file_index);
+      if (progress) progress->files.push_back(files[file_index]);
+    }
+    rest = rest.subspan(file_count);
+    if (!progress) continue;
+    CO_RETURN_IF_ERROR(co_await RunInParallel(
+        1, [&](size_t) { return WriteProgress(archive_, manifest, *progress); }));
+  }
 
   co_return co_await RunInParallel(1, [&](size_t) {
     CheckpointVerifier verifier;
-    for (size_t file_index = 0; file_index < files.size(); ++file_index) {
-      Manifest::File& file = files[file_index];
-      file.chunks->checksum = hash_file(file_index);
+    for (Manifest::File& file : files) {
       if (GetActiveClusterVersion() < 6) file.chunks.reset();
       verifier.AddFile(file.name);
     }

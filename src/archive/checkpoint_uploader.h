@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "archive/archive_options.h"
+#include "archive/attempt_progress.h"
 #include "archive/checkpoint_verifier.h"
 #include "archive/layout.h"
 #include "rpc/node_environment.h"
@@ -25,8 +26,11 @@ class CheckpointUploader {
         is_writer_(std::move(is_writer)) {}
 
   // Sets manifest.files, and verifies them. A file that equals one of `previous_files` refers to
-  // that one's chunks instead. Requires: this object is destroyed before an unfinished task.
-  Task<Status> UploadFiles(Manifest& manifest, std::vector<Manifest::File> previous_files);
+  // that one's chunks instead. With `progress`, so does one that it lists, and the uploaded files
+  // are recorded in it and in the archive. Requires: this object is destroyed before an unfinished
+  // task.
+  Task<Status> UploadFiles(Manifest& manifest, std::vector<Manifest::File> previous_files,
+                           std::optional<AttemptProgress> progress = std::nullopt);
   // Runs `job` on `worker` until it ends without a transient error of the store.
   Task<Status> RunWithRetries(Worker& worker, std::function<Status()> job);
 
@@ -44,8 +48,8 @@ class CheckpointUploader {
   // Calls `job` once for each index below `count`, on all workers, until a call fails.
   Task<Status> RunInParallel(size_t count, std::function<Status(size_t)> job);
   Task<> RunJobs(Worker& worker, JobQueue& queue);
-  Task<Status> TransferChunks(Manifest& manifest,
-                              const std::vector<Manifest::File>& previous_files);
+  Task<Status> TransferChunks(Manifest& manifest, const std::vector<Manifest::File>& previous_files,
+                              std::optional<AttemptProgress>& progress);
 
   NodeEnvironment& environment_;
   const GroupArchive archive_;

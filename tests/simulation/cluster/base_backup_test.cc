@@ -184,6 +184,103 @@ TEST(BaseBackupTest, AFileWithTheSameNameAndSizeIsSharedOnlyIfItsContentsAreEqua
   EXPECT_EQ(group.ListChunkKeys(2)->size(), 6);
 }
 
+TEST(BaseBackupTest, ARestartedMemberContinuesItsAttempt) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  WaitUntilRestorable(cluster, run);
+  UpdateRows(cluster);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+  std::string progress_key;
+  const auto has_progress = [&] {
+    for (const std::string& key : std::vector(*group.ListChunkKeys(2))) {
+      if (key.ends_with("progress")) progress_key = key;
+    }
+    return !progress_key.empty();
+  };
+  ASSERT_TRUE(cluster.simulation.RunUntil(has_progress, 10s));
+  RestartMembers(cluster);
+  FinishSource(cluster, run);
+  const archive::Manifest part = group.ListManifests()->back();
+  ASSERT_EQ(part.number, 2);
+  EXPECT_THAT(progress_key, testing::StartsWith(group.GetChunkPrefix(part)));
+  size_t chunk_count = 0;
+  for (const archive::Manifest::File& file : part.files) chunk_count += file.chunks->count;
+  EXPECT_EQ(group.ListChunkKeys(2)->size(), chunk_count);
+  EXPECT_EQ(run.ListDefects(), "");
+  run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(BaseBackupTest, AResumedAttemptUploadsOnlyMissingAndChangedFiles) {
+  Simulation simulation(SimulationOptions{});
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  SimulatedNode& node = simulation.AddNode(
+      GetDataNodeId(0, 0), [](NodeEnvironment&) { return std::make_unique<int>(); });
+  CHECK_OK(node.Start());
+  NodeEnvironment& environment = node.GetEnvironment();
+  MemoryObjectStore store;
+  const archive::GroupArchive group(store, 1, node.GetId());
+  const Path directory = environment.data_directory / "checkpoint";
+  CHECK_OK(environment.file_system.CreateDirectories(directory));
+  archive::CheckpointUploader uploader(environment, group, directory, {.object_size = 1},
+                                       [] { return true; });
+  std::map<std::string, std::string> files;
+  for (const char* name : {"a", "b", "c", "d"}) files[name] = std::string(40, *name);
+  archive::Manifest part;
+  const auto run_attempt = [&](uint64_t new_attempt_id) {
+    for (const auto& [name, contents] : files)
+      CHECK_OK(ReplaceFile(environment.file_system, directory / name, contents));
+    part = {.number = 1, .attempt_id = new_attempt_id};
+    archive::AttemptProgress progress;
+    CHECK_OK(ResumeAttempt(group, part, progress));
+    Task<Status> task = uploader.UploadFiles(part, {}, progress);
+    task.Start();
+    CHECK(simulation.RunUntil([&] { return task.IsDone(); }, 10s));
+    return task.TakeResult();
+  };
+  CHECK_OK(CreateLease(group, {.number = 1, .attempt_id = 1}));
+  store.failing_key_part = "-130";  // A chunk of the last file.
+  ASSERT_FALSE(run_attempt(1).IsOk());
+  store.failing_key_part.clear();
+  const auto late_uploads = std::exchange(store.uploads, {});
+  files["a"].back() = 'x';
+  store.objects.erase(group.GetChunkKey(part, 41));  // Of file b.
+  CHECK_OK(run_attempt(2));
+  EXPECT_EQ(part.attempt_id, 1);
+  const auto is_chunk = [](const auto& upload) { return !upload.first.ends_with("progress"); };
+  EXPECT_EQ(std::ranges::count_if(store.uploads, is_chunk), 3 * 40);
+  for (const auto& [key, bytes] : late_uploads) store.objects[key] = bytes;
+  std::map<std::string, std::string> stored_files;
+  CHECK_OK(VisitChunks(group, part, [&](const archive::StoredChunk& chunk) {
+    stored_files[chunk.file_name] += chunk.bytes;
+    return Status();
+  }));
+  EXPECT_EQ(stored_files, files);
+}
+
+TEST(BaseBackupTest, OnlyAnOpenAttemptOfTheSameMemberIsResumed) {
+  MemoryObjectStore store;
+  const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
+  const archive::Manifest attempt{.number = 2, .attempt_id = 7};
+  const auto is_resumed = [&](archive::BackupNumber number, archive::AttemptProgress progress) {
+    archive::Manifest part{.number = number};
+    CHECK_OK(ResumeAttempt(group, part, progress));
+    return part.attempt_id == attempt.attempt_id;
+  };
+  CHECK_OK(CreateLease(group, attempt));
+  CHECK_OK(WriteProgress(group, attempt, {}));
+  EXPECT_TRUE(is_resumed(2, {}));
+  EXPECT_FALSE(is_resumed(3, {}));
+  EXPECT_FALSE(is_resumed(2, {.member_index = 1}));
+  EXPECT_FALSE(is_resumed(2, {.member_generation = 1}));
+  store.objects.erase(group.GetChunkPrefix(attempt) + "lease");
+  EXPECT_FALSE(is_resumed(2, {}));
+  CHECK_OK(CreateLease(group, attempt));
+  CHECK_OK(ConfirmLease(group, attempt));
+  EXPECT_FALSE(is_resumed(2, {}));
+}
+
 // Calls `callback` before the request with the given index, as if its caller were paused there.
 class InterruptedStore final : public archive::ObjectStore {
  public:
