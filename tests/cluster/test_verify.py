@@ -38,6 +38,11 @@ INSERT INTO painted VALUES (1, 'label-old', NULL), (2, NULL, '{red,element-old}'
     (3, 'red', '{red,NULL}');
 CREATE TABLE seats (id int PRIMARY KEY, seat text CONSTRAINT seating UNIQUE DEFERRABLE);
 INSERT INTO seats VALUES (1, 'seat-one'), (2, 'seat-two'), (3, NULL), (4, NULL);
+CREATE TABLE orders (id int, month int, token text CONSTRAINT tokens UNIQUE)
+    PARTITION BY LIST (month);
+CREATE TABLE orders_1 PARTITION OF orders FOR VALUES IN (1);
+CREATE TABLE orders_2 PARTITION OF orders FOR VALUES IN (2);
+INSERT INTO orders VALUES (1, 1, 'token-one'), (2, 2, 'token-two'), (3, 1, NULL), (4, 2, NULL);
 CREATE TABLE intact (id int PRIMARY KEY, code text UNIQUE);
 INSERT INTO intact SELECT g, g FROM generate_series(1, 100) g;
 """
@@ -76,6 +81,9 @@ DAMAGES = [
      r"(?s)index seating of table public.seats: the entries differ.*"
      r"unique constraint seating of table public.seats: 1 keys are duplicated"
      r"\n  example: key \(seat-one\)"),
+    ("token-two=token-one", "data-*",
+     r"unique constraint tokens of table public.orders: 1 keys are duplicated"
+     r"\n  example: key \(token-one\)"),
 ]
 
 
@@ -113,8 +121,8 @@ def test_names_planted_damage(damage_report, expected):
 
 def test_fails_only_the_damaged_checks(damage_report):
     assert damage_report.returncode != 0
-    # The duplicate of a deferrable key also differs from its index entry.
-    assert f"{len(DAMAGES) + 1} checks failed" in damage_report.stderr, damage_report.stdout
+    # The duplicates of a deferrable key and across partitions also differ from their index entries.
+    assert f"{len(DAMAGES) + 2} checks failed" in damage_report.stderr, damage_report.stdout
 
 
 def test_finds_damage_in_a_created_database(start_cluster):

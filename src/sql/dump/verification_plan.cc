@@ -2,6 +2,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/partition_defects.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -53,8 +54,16 @@ void AddDefinitionChecks(const Catalog& catalog, const TableDefinition& table,
 VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapshot) {
   VerificationPlan plan{.snapshot = snapshot};
   for (const TableDefinition* table : catalog.List<TableDefinition>()) {
-    if (table->IsPartitioned()) continue;
     const std::string name = FormatQualifiedName(catalog, *table);
+    for (const IndexDefinition& index : table->indexes) {
+      if ((index.is_deferrable || SpansPartitions(*table, index)) &&
+          index.state == BuildState::kValid) {
+        plan.deferrable_keys.push_back(
+            {fmt::format("unique constraint {} of table {}", QuoteIdentifier(index.name), name),
+             FormatViolationQuery(catalog, *table, index, KeySelection::kAll)});
+      }
+    }
+    if (table->IsPartitioned()) continue;
     for (const ColumnDefinition& column : table->columns) {
       if (column.is_dropped || column.type.id != TypeId::kEnum || !table->is_populated) continue;
       plan.enum_columns.push_back(
@@ -62,11 +71,6 @@ VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapsh
            FormatLabelQuery(catalog, *table, column)});
     }
     for (const IndexDefinition& index : table->indexes) {
-      if (index.is_deferrable && index.state == BuildState::kValid) {
-        plan.deferrable_keys.push_back(
-            {fmt::format("unique constraint {} of table {}", QuoteIdentifier(index.name), name),
-             FormatViolationQuery(catalog, *table, index, KeySelection::kAll)});
-      }
       if (!index.NeedsRebuild()) continue;
       plan.stale_indexes.push_back(
           fmt::format("index {} of table {}", QuoteIdentifier(index.name), name));

@@ -29,7 +29,8 @@ struct VerificationPlan {
 
   Snapshot snapshot;
   std::vector<Table> tables;
-  std::vector<Constraint> deferrable_keys;  // Their indexes can hold duplicates.
+  // With those that span partitions. Their indexes can hold duplicates.
+  std::vector<Constraint> deferrable_keys;
   std::vector<Constraint> enum_columns;
   std::vector<Constraint> foreign_keys;    // The validated ones.
   std::vector<std::string> stale_indexes;  // Descriptions of those that await a rebuild.
