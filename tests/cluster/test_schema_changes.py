@@ -95,6 +95,10 @@ def pause_data_nodes(cluster):
             os.kill(pid, signal.SIGCONT)
 
 
+def has_index_scan(connection):
+    return "Index Scan" in str(connection.execute(f"EXPLAIN {INDEX_CHECK_QUERY}").fetchall())
+
+
 def has_relation(connection, name):
     return connection.execute("SELECT to_regclass(%s) IS NOT NULL", [name]).fetchone()[0]
 
@@ -112,6 +116,7 @@ def test_a_change_succeeds_beside_writers(cluster, connection, change, row, sqls
     with run_writers(cluster):
         connection.execute(change)
     connection.execute("SET enable_seqscan = off")
+    assert has_index_scan(connection) == change.endswith("(code)")
     assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
     assert get_sqlstate(cluster.connect(1), f"INSERT INTO t VALUES {row}") == sqlstate
 
@@ -168,6 +173,7 @@ def test_a_migration_succeeds_beside_writers(cluster, connection, first_statemen
                           "COMMIT"]:
             connection.execute(statement)
     connection.execute("SET enable_seqscan = off")
+    assert has_index_scan(connection)
     assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
 
 
