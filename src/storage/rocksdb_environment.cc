@@ -27,7 +27,11 @@ Counter page_cache_miss_counter("store_page_cache_misses_total",
                                 "Those of an event loop that had to be repeated on a worker.");
 
 constexpr size_t kMaxTailReadSize = size_t{64} << 10;
+// Linux truncates POSIX_FADV_WILLNEED to the larger of the device's readahead and request sizes.
+constexpr uint64_t kReadaheadSize = uint64_t{128} << 10;
+constexpr uint64_t kReadaheadDistance = uint64_t{1} << 20;
 
+thread_local bool is_readahead_enabled = false;
 thread_local bool is_page_cache_only = false;
 // RocksDB ignores the miss of a filter, and continues with the index. Each further miss would start
 // a disk read that the blocking repetition rarely needs.
@@ -53,6 +57,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     read_counter.Increment();
     // A readahead can extend past the end, where a non-blocking read would always fail.
     size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
+    if (is_readahead_enabled) StartReadahead(offset, size);
     while (result->size_ < size) {
       const iovec buffer{scratch + result->size_, size - result->size_};
       const ssize_t count = hooks_.read_file(descriptor_.Get(), &buffer, 1,
@@ -90,6 +95,17 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  // Requests one window for each multiple of kReadaheadSize that the read passes, so it needs no
+  // state.
+  void StartReadahead(uint64_t offset, size_t size) const {
+    for (uint64_t window = offset / kReadaheadSize; window < (offset + size) / kReadaheadSize;
+         ++window) {
+      posix_fadvise(descriptor_.Get(),
+                    static_cast<off_t>(window * kReadaheadSize + kReadaheadDistance),
+                    kReadaheadSize, POSIX_FADV_WILLNEED);
+    }
+  }
+
   const TableFileHooks& hooks_;
   const std::string path_;
   const FileDescriptor descriptor_;
@@ -197,5 +213,8 @@ std::unique_ptr<rocksdb::Env> CreateRocksDbEnvironment(TableFileHooks hooks) {
 
 PageCacheOnlyScope::PageCacheOnlyScope(bool is_enabled) { is_page_cache_only = is_enabled; }
 PageCacheOnlyScope::~PageCacheOnlyScope() { is_page_cache_only = has_page_cache_miss = false; }
+
+ReadaheadScope::ReadaheadScope(bool is_enabled) { is_readahead_enabled = is_enabled; }
+ReadaheadScope::~ReadaheadScope() { is_readahead_enabled = false; }
 
 }  // namespace snapshard

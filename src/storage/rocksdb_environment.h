@@ -37,4 +37,14 @@ class PageCacheOnlyScope {
   ~PageCacheOnlyScope();
 };
 
+// While it exists with `is_enabled`, this thread's reads of table files make the kernel fetch as
+// many bytes further ahead. RocksDB's own readahead is synchronous, and starts again with each
+// iterator.
+class ReadaheadScope {
+ public:
+  explicit ReadaheadScope(bool is_enabled);
+  ReadaheadScope(const ReadaheadScope&) = delete;
+  ~ReadaheadScope();
+};
+
 }  // namespace snapshard

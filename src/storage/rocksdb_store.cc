@@ -182,6 +182,7 @@ class RocksDbStore final : public KeyValueStore {
               ScanVisitor visitor) override {
     if (range.begin >= range.end) return {};
     const PageCacheOnlyScope scope(mode == ReadMode::kNonBlocking);
+    const ReadaheadScope readahead_scope(mode == ReadMode::kSequential && !range.is_reverse);
     const rocksdb::Slice begin = range.begin;
     const rocksdb::Slice end = range.end;
     rocksdb::ReadOptions options = BuildReadOptions(mode);
