@@ -83,7 +83,7 @@ class ClusterCommand {
 
   ClusterCommand& AddResizeOptions() {
     return AddOption("--max-rows-per-second", &ClusterOptions::max_rows_per_second,
-                     "The rows that one group copies or purges (default 250000)",
+                     "The rows that one group copies or purges (default 1500000)",
                      CLI::Range(100, 1'000'000'000))
         .AddOption("--drain-ms", &ClusterOptions::drain_ms,
                    "Begin no transaction for this long before the switch (default 50)",

@@ -100,19 +100,39 @@ Task<> BucketExport::Run() {
       continue;
     }
     const ImportCursor previous = *cursor_;
-    const auto batch = std::make_shared<ExportBatch>(
-        context_.state, previous, buckets_, context_.transactions.GetOptions().export_batch_size,
-        context_.GetMaxSliceRowCount());
+    const auto batch = CreateBatch(previous);
     exported_index_ = batch->GetCursor().commit_index;
-    // A backlog of commits precedes further slices.
-    if (batch->GetCursor().HasUnscannedKeys() && MayScan() &&
-        previous.commit_index == previous.source_index && !co_await AddSlice(batch))
-      continue;
+    if (IsSliceDue(previous, *batch) && !co_await AddSlice(batch)) continue;
     if (is_reply_pending_) continue;  // The link has been replaced.
+    co_await SendBatches(batch);
+  }
+}
+
+std::shared_ptr<ExportBatch> BucketExport::CreateBatch(const ImportCursor& previous) const {
+  return std::make_shared<ExportBatch>(context_.state, previous, buckets_,
+                                       context_.transactions.GetOptions().export_batch_size,
+                                       context_.GetMaxSliceRowCount());
+}
+
+// A backlog of commits precedes further slices.
+bool BucketExport::IsSliceDue(const ImportCursor& previous, const ExportBatch& batch) const {
+  return batch.GetCursor().HasUnscannedKeys() && MayScan() &&
+         previous.commit_index == previous.source_index;
+}
+
+Task<> BucketExport::SendBatches(std::shared_ptr<ExportBatch> batch) {
+  while (true) {
     is_current_ = batch->AddCommits(context_.state);
     if (batch->GetCursor().state == State::kInvalid)
       LogWarning("the copy to group {} restarts, because it has fallen too far behind", target_);
     SendRecord(batch->GetCursor(), batch->GetRows());
+    exported_row_counter.Increment(batch->GetSliceRowCount());
+    const ImportCursor sent_cursor = batch->GetCursor();
+    if (sent_cursor.state != State::kCopying || !has_waited_for_store_) co_return;
+    batch = CreateBatch(sent_cursor);
+    if (!IsSliceDue(sent_cursor, *batch) || !co_await AddSlice(batch)) co_return;
+    while (is_reply_pending_) co_await context_.changed.Wait();
+    if (!cursor_ || Encode(*cursor_) != Encode(sent_cursor)) co_return;
   }
 }
 
@@ -134,9 +154,9 @@ Task<bool> BucketExport::AddSlice(std::shared_ptr<ExportBatch> batch) {
   }
   scan_status_ = {};
   // Once the cursor has passed a row, no scan returns to tag it.
-  if (!batch->GetTags().empty()) co_await context_.LogEdits({.tags = batch->GetTags()});
+  if (!batch->GetTags().empty())
+    co_await context_.WaitUntilStored(context_.ProposeEdits({.tags = batch->GetTags()}));
   context_.RecordRows(batch->GetSliceRowCount());
-  exported_row_counter.Increment(batch->GetSliceRowCount());
   co_return true;
 }
 

@@ -29,8 +29,14 @@ class BucketExport final : private PrimaryLinkHandler {
   bool MayScan() const;
   // Whether the work that remains after the target's last reply would prolong the switch.
   bool HasLargeBacklog() const;
+  std::shared_ptr<ExportBatch> CreateBatch(const ImportCursor& previous) const;
+  // Whether `batch`, which follows `previous`, should get a slice.
+  bool IsSliceDue(const ImportCursor& previous, const ExportBatch& batch) const;
   // Returns false if the batch must be discarded.
   Task<bool> AddSlice(std::shared_ptr<ExportBatch> batch);
+  // Completes and sends `batch`. Scans the next slice while the target logs it, and continues with
+  // that for as long as the target confirms each cursor.
+  Task<> SendBatches(std::shared_ptr<ExportBatch> batch);
   void SendRecord(const ImportCursor& cursor, std::string_view rows);
 
   void HandleOpen() override { SendRecord({}, {}); }

@@ -23,7 +23,7 @@ struct DataNodeOptions {
   // New prepares wait while this many bytes of commits queue behind a running write-back. At
   // twice as many, a standby stops acknowledging entries.
   size_t max_backlog_size = size_t{256} << 20;
-  size_t export_batch_size = size_t{256} << 10;  // In bytes. Also that of a slice of a purge.
+  size_t export_batch_size = size_t{1} << 20;  // In bytes. Also that of a slice of a purge.
   // A copy starts again if more bytes of commits than this have awaited their export for this long.
   size_t max_export_backlog_size = size_t{256} << 20;
   std::chrono::milliseconds export_backlog_timeout{10'000};

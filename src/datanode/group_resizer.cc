@@ -1,5 +1,6 @@
 #include "datanode/group_resizer.h"
 
+#include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "storage/lock_marker.h"
 
@@ -257,7 +258,13 @@ Task<> GroupResizer::PurgeBuckets(BucketSet buckets) {
   };
   phase_work_ = "purges";
   co_await context_.WaitForStore();
-  for (KeyRange range = GetFullRange(); !IsEmpty(range);) {
+  // An import that starts again is purged as a whole each time.
+  const bool is_resumable =
+      !state_.GetLayout().resize->IsTransferring() && GetActiveClusterVersion() >= 6;
+  KeyRange range = GetFullRange();
+  if (is_resumable) range.begin = std::max(range.begin, state_.GetResizeState().purge_position);
+  LogIndex last_index = 0;
+  while (!IsEmpty(range)) {
     while (!context_.IsWithinRateLimit()) co_await context_.changed.Wait();
     const auto scan_slice =
         [&store = state_.GetRowStore(), buckets, range,
@@ -278,12 +285,18 @@ Task<> GroupResizer::PurgeBuckets(BucketSet buckets) {
       context_.environment.stop_node(slice.GetStatus());
       co_await std::suspend_always();
     }
-    if (slice->row_count > 0) co_await context_.LogEdits({.rows = slice->deletions});
+    RemovePrefix(range, slice->range);
+    StoreEditRecord record{.rows = slice->deletions};
+    if (is_resumable) record.purge_position = range.begin.substr(0, kMaxShortBoundSize);
+    // The scan of this slice has overlapped the replication of the previous one.
+    while (state_.GetAppliedIndex() < last_index) co_await context_.changed.Wait();
+    co_await context_.WaitForStore(kMaxEditBacklogSize);
+    if (slice->row_count > 0 || is_resumable) last_index = context_.ProposeEdits(record);
     context_.RecordRows(slice->row_count);
     purged_row_count_ += slice->row_count;
     purged_row_counter.Increment(slice->row_count);
-    RemovePrefix(range, slice->range);
   }
+  co_await context_.WaitUntilStored(last_index);
 }
 
 }  // namespace snapshard::datanode

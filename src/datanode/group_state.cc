@@ -312,6 +312,8 @@ void GroupState::ApplyRecord(const ImportRecord& record) {
 void GroupState::ApplyRecord(const StoreEditRecord& record) {
   if (IsReplaying()) return;
   if (!record.tags.empty()) last_tag_index_ = applied_index_;
+  if (!record.purge_position.empty() && layout_->resize && !layout_->resize->IsTransferring())
+    progress_.resize.purge_position = record.purge_position;
   QueueEdit({std::string(record.rows), std::string(record.tags)});
 }
 

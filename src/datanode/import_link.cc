@@ -47,11 +47,13 @@ void ImportLink::HandleMessage(std::string_view message) {
 }
 
 Task<> ImportLink::ReplyAfter(LogIndex index, SnapshotVersion resize_id, GroupId source) {
-  co_await context_.WaitForStore();
+  const ImportCursor* cursor = context_.state.GetResizeState().FindCursor(resize_id, source);
+  const bool is_scanning = cursor != nullptr && cursor->HasUnscannedKeys();
+  co_await context_.WaitForStore(is_scanning ? kMaxEditBacklogSize : 0);
   // The source repeats a batch that was not logged at once.
   if (context_.LacksFreeSpace()) co_await Sleep(context_.environment.loop, kRefusalDelay);
   while (context_.state.GetAppliedIndex() < index) co_await context_.changed.Wait();
-  const ImportCursor* const cursor = context_.state.GetResizeState().FindCursor(resize_id, source);
+  cursor = context_.state.GetResizeState().FindCursor(resize_id, source);
   if (link_ != nullptr) link_->Send(cursor != nullptr ? ImportReply(*cursor) : ImportReply());
 }
 

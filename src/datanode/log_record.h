@@ -105,9 +105,11 @@ struct LayoutRecord {
 
 // Purges or tags stored rows.
 struct StoreEditRecord {
-  std::string_view rows;  // As for RowStore::AddEdits().
-  std::string_view tags;  // As for RowStore::AddTags().
+  std::string_view rows;       // As for RowStore::AddEdits().
+  std::string_view tags;       // As for RowStore::AddTags().
+  std::string purge_position;  // Unless it is empty, it replaces that of the ResizeState.
   SNAPSHARD_FIELDS(rows, tags)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(purge_position))
 };
 
 // Advances ResizeState::hold_index.

@@ -2,17 +2,21 @@
 
 namespace snapshard::datanode {
 
-Task<> ResizeContext::WaitForStore() {
+Task<> ResizeContext::WaitForStore(size_t allowed_backlog_size) {
   const LogIndex edit_index = state.GetLastEditIndex();
-  while (transactions.IsRestoring() || !transactions.GetInheritedSpills().IsEmpty() ||
-         state.GetStoredIndex() < edit_index)
+  while (
+      transactions.IsRestoring() || !transactions.GetInheritedSpills().IsEmpty() ||
+      (state.GetStoredIndex() < edit_index && state.ComputeWriteBackSize() >= allowed_backlog_size))
     co_await changed.Wait();
 }
 
-Task<> ResizeContext::LogEdits(StoreEditRecord record) {
+LogIndex ResizeContext::ProposeEdits(const StoreEditRecord& record) {
   log_writer.Append(record);
   log_writer.EndEntry();
-  const LogIndex index = log_writer.GetLastIndex();
+  return log_writer.GetLastIndex();
+}
+
+Task<> ResizeContext::WaitUntilStored(LogIndex index) {
   while (state.GetStoredIndex() < index) co_await changed.Wait();
 }
 

@@ -11,6 +11,10 @@
 
 namespace snapshard::datanode {
 
+// The write-back of a copy or a purge may lag by this many bytes, so that the scan continues while
+// the store writes a table file.
+inline constexpr size_t kMaxEditBacklogSize = size_t{16} << 20;
+
 // What the exports, imports and purges of a primary share.
 class ResizeContext {
  public:
@@ -39,10 +43,12 @@ class ResizeContext {
   }
 
   // Returns once the store has the spills and the edits that were applied before this primary's
-  // promotion, or before the call.
-  Task<> WaitForStore();
-  // Returns once `record` is in the store.
-  Task<> LogEdits(StoreEditRecord record);
+  // promotion, or before the call. It does not wait for the edits while the write-back has fewer
+  // than `allowed_backlog_size` bytes left.
+  Task<> WaitForStore(size_t allowed_backlog_size = 0);
+  // Returns the index of the entry.
+  LogIndex ProposeEdits(const StoreEditRecord& record);
+  Task<> WaitUntilStored(LogIndex index);
 
   // A target then accepts no batch.
   bool LacksFreeSpace() const {

@@ -10,7 +10,8 @@ bool ResizeState::ApplyLayout(BucketLayout new_layout, GroupId group, LogIndex i
     for (const GroupId source : resize->ListSources(group)) import_cursors[source] = {};
     if (!resize->ListTargets(group).empty()) hold_index = index;
   }
-  if (!resize || !resize->IsTransferring()) *this = {.seal_index = seal_index};
+  if (!resize || !resize->IsTransferring())
+    *this = {.seal_index = seal_index, .purge_position = resize ? purge_position : ""};
   const bool discards_rows = group >= new_layout.GetActiveGroupCount() ||
                              (is_new_resize && group >= resize->old_map.group_count);
   layout = std::make_shared<BucketLayout>(std::move(new_layout));

@@ -34,7 +34,10 @@ struct ResizeState {
   std::optional<LogIndex> hold_index;
   std::vector<CommittedLoad> committed_loads;  // After hold_index, in log order.
   LogIndex seal_index = 0;                     // 0 until the SealRecord of this resize.
+  // The purge that ends this resize has logged its deletions of the keys below this one.
+  std::string purge_position;
   SNAPSHARD_FIELDS(layout, import_cursors, hold_index, committed_loads, seal_index)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(purge_position))
 };
 
 }  // namespace snapshard::datanode

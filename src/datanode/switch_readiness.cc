@@ -49,8 +49,10 @@ std::string_view SwitchReadiness::FindPendingWork() const {
   if (context_.LacksFreeSpace()) return "lacks free disk space";
   if (HasLargeUndecidedWrites()) return "waits for the end of a large transaction";
   if (IsWaitingForWriteBack()) return "writes back a backlog of commits";
-  if (IsCopyingTarget() && context_.log.GetReplicatedIndex() < context_.required_replicated_index)
-    return "waits until every member has the copied rows";
+  // Without a third voter, both others have the entry that ExpectsSwitch() awaits.
+  if (IsCopyingTarget() && !context_.log.GetEpoch().non_voter_index &&
+      context_.log.GetReplicatedIndex() < context_.required_replicated_index)
+    return "waits until every voter has the copied rows";
   return {};
 }
 

@@ -14,6 +14,9 @@ namespace {
 // The limits of a slice of a sweep, for which spills wait.
 constexpr size_t kSweepKeyCount = 20'000;
 constexpr size_t kSweepSize = size_t{1} << 20;
+// The same for the scan of a resize. Each slice costs a round trip, even if few of its rows move.
+constexpr size_t kMoveKeyCount = 200'000;
+constexpr size_t kMoveSize = size_t{8} << 20;
 constexpr size_t kRowCountIncrement = 16;
 
 // An element of a value in Keyspace::kHistory, which is a sequence of them. One without a writer
@@ -406,7 +409,7 @@ Status RowStore::ScanCommitted(KeyRange& range, VersionVisitor visitor) const {
                        const bool is_committed = version.value && !version.undecided_command_id;
                        size += key.size() + bytes.size();
                        if ((!is_committed || visitor(key, version)) &&
-                           ++key_count < kSweepKeyCount && size < kSweepSize)
+                           ++key_count < kMoveKeyCount && size < kMoveSize)
                          return true;
                        TruncateAfter(range, key);
                        return false;

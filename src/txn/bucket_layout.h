@@ -18,8 +18,8 @@ enum class ResizePhase : uint8_t {
 };
 
 struct ResizeOptions {
-  uint64_t max_rows_per_second = 250'000;  // That one group copies or purges. Positive.
-  uint32_t drain_ms = 50;                  // No transaction begins for this long before the switch.
+  uint64_t max_rows_per_second = 1'500'000;  // That one group copies or purges. Positive.
+  uint32_t drain_ms = 50;  // No transaction begins for this long before the switch.
   bool operator==(const ResizeOptions&) const = default;
   SNAPSHARD_FIELDS(max_rows_per_second, drain_ms)
 };

@@ -142,9 +142,13 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
   return OpenCoordinator(environment);
 }
 
+KeyValueStore& BaseCluster::GetStore(NodeId data_node_id) const {
+  return *deployment.GetApplication<DataApplication>(data_node_id)->store;
+}
+
 std::map<std::string, std::string> BaseCluster::ReadKeyspace(NodeId node_id,
                                                              Keyspace keyspace) const {
-  KeyValueStore& store = *deployment.GetApplication<DataApplication>(node_id)->store;
+  KeyValueStore& store = GetStore(node_id);
   std::map<std::string, std::string> entries;
   CHECK_OK(store.Scan(keyspace, GetFullRange(), ReadMode::kBlocking,
                       [&](std::string_view key, std::string_view value) {

@@ -64,6 +64,7 @@ class BaseCluster {
   SimulatedNode& GetNode(NodeId node_id) const { return deployment.GetNode(node_id); }
   // Requires: `node_id` is a running data node.
   std::map<std::string, std::string> ReadKeyspace(NodeId node_id, Keyspace keyspace) const;
+  KeyValueStore& GetStore(NodeId data_node_id) const;
 
   // The last task of a member that stops. Requires: `member` runs with an archive.
   Task<> FinishUploads(NodeId member) const;

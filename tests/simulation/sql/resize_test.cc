@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/cluster_version.h"
+#include "simulation/memory_store/memory_store.h"
 #include "simulation/session/harness/sql_cluster.h"
 #include "sql/types/comparison.h"
 #include "txn/session_protocol.h"
@@ -15,7 +17,7 @@ constexpr std::string_view kTotals = "SELECT count(*) || '/' || sum(v) FROM t";
 
 class ResizeTest : public testing::Test {
  protected:
-  ResizeTest() {
+  explicit ResizeTest(bool has_row_cache = true) : has_row_cache_(has_row_cache) {
     cluster_.deployment.AddGroup(NodeRole::kData, 2);
     client_->RunQuery(
         "CREATE TABLE r (id int PRIMARY KEY, v int) DISTRIBUTE BY REPLICATION;"
@@ -107,12 +109,14 @@ class ResizeTest : public testing::Test {
     return cluster_.ReadKeyspace(GetDataNodeId(group, 0), Keyspace::kRows).size();
   }
 
+  const bool has_row_cache_;
   Duration outage_start_time_{};
   SqlCluster cluster_{{.simulation = {.group_count = 2},
                        .data_node = {.spill_threshold = 400,
                                      .export_batch_size = 256,
                                      .max_export_backlog_size = 1,
                                      .export_backlog_timeout = 2s},
+                       .has_row_cache = has_row_cache_,
                        .coordinator_count = 1}};
   std::unique_ptr<SqlClient> client_ = cluster_.LogIn();
   std::unique_ptr<SqlClient> other_client_ = cluster_.LogIn();
@@ -320,6 +324,62 @@ TEST_F(ResizeTest, SwitchWaitsForTheThirdCopyOfATarget) {
   EXPECT_TRUE(GetLayout().IsInPhase(ResizePhase::kCopying));
   CHECK_OK(member.Start());
   WaitForPhase(std::nullopt);
+}
+
+TEST_F(ResizeTest, FinishesOnceADeadMemberOfTheTargetIsNoVoter) {
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  for (const auto& [group_count, target] : {std::pair<GroupId, GroupId>{3, 2}, {1, 0}}) {
+    StartResize(group_count, /*max_rows_per_second=*/20);
+    cluster_.simulation.RunFor(2s);
+    ASSERT_TRUE(GetLayout().IsInPhase(ResizePhase::kCopying));
+    cluster_.deployment.FindPrimary(GetDataNodeId(target, 0))->Kill();
+    WaitForPhase(std::nullopt);
+    EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("300/300;"));
+  }
+}
+
+class UncachedResizeTest : public ResizeTest {
+ protected:
+  UncachedResizeTest() : ResizeTest(/*has_row_cache=*/false) {}
+};
+
+TEST_F(UncachedResizeTest, PurgeContinuesAfterAFailover) {
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  constexpr uint64_t kKeptRowCount = 5000;  // They precede the moved rows.
+  client_->RunQuery(fmt::format("INSERT INTO r SELECT generate_series(2, {})", kKeptRowCount));
+  const auto set_rate = [&](uint64_t max_rows_per_second) {
+    CHECK_OK(
+        cluster_
+            .SendResizeRequest(
+                {ResizeRequest::Action::kStart, GetLayout().revision, 3, {max_rows_per_second}})
+            .GetStatus());
+    cluster_.simulation.RunFor(2s);
+  };
+  const size_t old_row_count = CountStoredRows(0) + CountStoredRows(1);
+  other_client_->RunQuery("BEGIN; SELECT FROM r");  // Delays the purge.
+  StartResize(3);
+  WaitForPhase(ResizePhase::kPurging);
+  set_rate(1);
+  other_client_->RunQuery("COMMIT");
+  while (cluster_.SendResizeRequest({})->reports.at(0).purged_row_count == 0)
+    cluster_.simulation.RunFor(100ms);
+  const auto count_reads = [&](const SimulatedNode& node) {
+    return GetReadEntryCount(cluster_.GetStore(node.GetId()));
+  };
+  std::map<const SimulatedNode*, uint64_t> read_counts;
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    const SimulatedNode& node = cluster_.GetNode(GetDataNodeId(0, index));
+    read_counts[&node] = count_reads(node);
+  }
+  SimulatedNode& old_primary = *cluster_.deployment.FindPrimary(GetDataNodeId(0, 0));
+  old_primary.Kill();
+  set_rate(100'000);
+  WaitForPhase(std::nullopt);
+  const SimulatedNode& primary = *cluster_.deployment.FindPrimary(GetDataNodeId(0, 0));
+  EXPECT_LT(count_reads(primary) - read_counts.at(&primary), kKeptRowCount);
+  CHECK_OK(old_primary.Start());
+  EXPECT_EQ(CountStoredRows(0) + CountStoredRows(1) + CountStoredRows(2),
+            old_row_count + kKeptRowCount);
 }
 
 TEST_F(ResizeTest, SourceWithoutAMajorityPreventsTheSwitch) {
