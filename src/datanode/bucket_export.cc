@@ -19,6 +19,15 @@ constexpr Duration kScanRetryInterval = std::chrono::seconds(1);
 Counter exported_row_counter("data_exported_rows_total",
                              "Rows and index entries that a scan has copied to another group.");
 
+// The target logs shorter bounds in place of wide ones.
+bool IsReplyPredictable(const ImportCursor& cursor) {
+  const auto is_short = [](const KeyRange& range) {
+    return std::max(range.begin.size(), range.end.size()) <= kMaxShortBoundSize;
+  };
+  return cursor.state == State::kCopying && is_short(cursor.scan_range) &&
+         is_short(cursor.next_scan_range);
+}
+
 }  // namespace
 
 BucketExport::BucketExport(ResizeContext& context, const Resize& resize, GroupId target)
@@ -127,8 +136,8 @@ Task<> BucketExport::SendBatches(std::shared_ptr<ExportBatch> batch) {
       LogWarning("the copy to group {} restarts, because it has fallen too far behind", target_);
     SendRecord(batch->GetCursor(), batch->GetRows());
     exported_row_counter.Increment(batch->GetSliceRowCount());
+    if (!has_waited_for_store_ || !IsReplyPredictable(batch->GetCursor())) co_return;
     const ImportCursor sent_cursor = batch->GetCursor();
-    if (sent_cursor.state != State::kCopying || !has_waited_for_store_) co_return;
     batch = CreateBatch(sent_cursor);
     if (!IsSliceDue(sent_cursor, *batch) || !co_await AddSlice(batch)) co_return;
     while (is_reply_pending_) co_await context_.changed.Wait();
