@@ -5,35 +5,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "manager/exported_snapshots.h"
 #include "manager/resize_driver.h"
 
 namespace snapshard::manager {
 
 using session_protocol::Commit;
 using session_protocol::RejectionReason;
-
-namespace {
-
-// Beyond this size, a session's latest exports are not stored.
-constexpr size_t kMaxExportedSize = size_t{1} << 20;
-constexpr size_t kMinExportedSize = 1024;  // It bounds their number.
-
-void UpdateExportedSnapshots(const Batch& batch, Session& session) {
-  auto& snapshots = session.exported_snapshots;
-  for (const ExportedSnapshot& snapshot : batch.exported_snapshots) {
-    if (std::ranges::count(snapshots, snapshot.transaction_id, &ExportedSnapshot::transaction_id) ==
-        0)
-      snapshots.push_back(snapshot);
-  }
-  size_t size = 0;
-  std::erase_if(snapshots, [&](const ExportedSnapshot& snapshot) {
-    if (!session.retention.ContainsVersions(snapshot.pin)) return true;
-    size += kMinExportedSize + snapshot.bytes.size();
-    return size > kMaxExportedSize;
-  });
-}
-
-}  // namespace
 
 struct ManagerState::Step {
   SnapshotVersion version = 0;  // The version that the step yields, if it yields one.
@@ -142,7 +120,10 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
     });
   }
   if (batch.retention) UpdateRetention(*batch.retention, session.retention);
-  if (batch.retention || !batch.exported_snapshots.empty()) UpdateExportedSnapshots(batch, session);
+  if (batch.retention || !batch.exported_snapshots.empty()) {
+    UpdateExportedSnapshots(batch.exported_snapshots, session.retention,
+                            catalog_.GetImage().version, session.exported_snapshots);
+  }
 }
 
 void ManagerState::Apply(const ExpireSession& command, Step& step) {
@@ -270,6 +251,11 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
   reason ? RecordAbort(id, step) : RecordWriteIndexes(commit);
+  if (commit.catalog_change && !reason) [[unlikely]] {
+    const CatalogDelta undo = catalog_.BuildUndoDelta();
+    for (auto& [other_id, session] : sessions_)
+      ExtendCatalogUndos(undo, session.exported_snapshots);
+  }
   if (change_log_.IsActive() && !reason) [[unlikely]]
     AddToChangeLog(commit, step);
   return reason;

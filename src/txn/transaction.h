@@ -242,9 +242,9 @@ class Transaction : public StatementTransaction {
   // The same for a caller that has relied on the catalog. If that has changed, the attempt fails
   // with 40001 and keeps its snapshot.
   virtual Task<Status> ConfirmSnapshotAndCatalog() = 0;
-  // Replaces the snapshot by an older one with the same catalog, which another transaction has kept
+  // Replaces the snapshot by an older one and its catalog, which another transaction has kept
   // from cleanup so far. Requires: no request so far, none that acquires locks, and no Retry().
-  virtual void ImportSnapshot(Snapshot snapshot) = 0;
+  virtual void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const CatalogImage> catalog) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;

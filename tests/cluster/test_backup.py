@@ -296,7 +296,7 @@ def test_an_imported_snapshot_hides_later_commits(start_cluster):
     assert get_error_code(importer, f"BEGIN READ ONLY; SELECT 1; {statement}") == "25001"
     assert get_error_code(importer, f"BEGIN; {statement}; DELETE FROM numbers") == "25006"
     writer.execute("CREATE TABLE later (value int)")
-    assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "40001"
+    assert get_error_code(importer, f"BEGIN READ ONLY; {statement}; TABLE later") == "42P01"
     exporter.execute("COMMIT")
     assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "22023"
 

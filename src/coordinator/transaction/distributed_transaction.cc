@@ -201,9 +201,10 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
   co_return CheckAlive();
 }
 
-void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
+void DistributedTransaction::ImportSnapshot(Snapshot snapshot,
+                                            std::shared_ptr<const CatalogImage> catalog) {
   auto bucket_map = cluster_.snapshots.ShareBucketMap(snapshot.GetVersion());
-  attempt_.scopes.ImportSnapshot(std::move(snapshot), std::move(bucket_map));
+  attempt_.scopes.ImportSnapshot(std::move(snapshot), std::move(catalog), std::move(bucket_map));
   cluster_.proxy.PinImportedSnapshot({GetSnapshot().GetVersion(), GetSnapshot().GetXmax()},
                                      RetainSnapshot());
 }

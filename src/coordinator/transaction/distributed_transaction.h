@@ -68,7 +68,7 @@ class DistributedTransaction final : public Transaction {
   }
   Task<Status> ConfirmSnapshotAndCatalog() override { return MoveSnapshot(/*keeps_catalog=*/true); }
   Task<Status> TakeLatestSnapshot() override;
-  void ImportSnapshot(Snapshot snapshot) override;
+  void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const CatalogImage> catalog) override;
   Status RollBackToCommand(CommandId command_id) override;
 
   bool MayDelegateCall() const override;

@@ -288,7 +288,8 @@ Task<Status> ManagerProxy::WaitForPredecessor(TransactionId transaction_id, Dura
 }
 
 Task<Status> ManagerProxy::StoreExportedSnapshot(ExportedSnapshot snapshot) {
-  BatchAwaiter batch(loop_, AddItem(2 * kItemSize + snapshot.bytes.size()));
+  BatchAwaiter batch(
+      loop_, AddItem(2 * kItemSize + snapshot.bytes.size() + snapshot.ComputeCatalogUndoSize()));
   batch->request.batch.exported_snapshots.push_back(std::move(snapshot));
   RequestBatch();
   co_return co_await batch.Wait();

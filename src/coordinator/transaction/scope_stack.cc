@@ -91,10 +91,11 @@ bool ScopeStack::CanResumeOneShot() const {
          increment_request_count_ == 0;
 }
 
-void ScopeStack::ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map) {
+void ScopeStack::ImportSnapshot(Snapshot snapshot, std::shared_ptr<const CatalogImage> catalog,
+                                std::shared_ptr<const BucketMap> bucket_map) {
   auto imported = std::make_shared<SharedSnapshot>();
   imported->snapshot = std::move(snapshot);
-  imported->catalog = GetShared().catalog;
+  imported->catalog = std::move(catalog);
   imported->bucket_map = std::move(bucket_map);
   scopes_.back().snapshot = std::move(imported);
 }
@@ -107,7 +108,7 @@ void ScopeStack::EndStatement() {
   if (!IsProvisional()) scope.snapshot_state = SnapshotState::kExpired;
   // A copy does not keep the snapshot's versions from cleanup.
   if (scope.snapshot->is_linked())
-    ImportSnapshot(scope.snapshot->snapshot, scope.snapshot->bucket_map);
+    ImportSnapshot(scope.snapshot->snapshot, scope.snapshot->catalog, scope.snapshot->bucket_map);
 }
 
 StatementScope& ScopeStack::Push(Kind kind) {

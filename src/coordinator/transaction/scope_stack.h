@@ -68,7 +68,8 @@ class ScopeStack {
   // may have taken an increment lock.
   bool CanResumeOneShot() const;
   void FreezeSnapshot() { RecordUnlockedRead(scopes_.back(), GetVersion()); }
-  void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
+  void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const CatalogImage> catalog,
+                      std::shared_ptr<const BucketMap> bucket_map);
   void SetLatestSnapshot(std::shared_ptr<const SharedSnapshot> snapshot) {
     scopes_.back().latest_snapshot = std::move(snapshot);
   }

@@ -1,5 +1,6 @@
 // A report across a failure of its own coordinator.
 
+#include "common/cluster_version.h"
 #include "simulation/session/contention_fixture.h"
 
 namespace snapshard::simulation {
@@ -86,6 +87,72 @@ TEST_F(ReportSurvivalTest, ImporterKeepsTheSnapshotOfACrashedCoordinator) {
   RunUpdates(70s);
   EXPECT_EQ(importer->RunQuery(kReportQuery), kReportResult);
   EXPECT_EQ(LogInElsewhere()->RunQuery(import_query), kRefusedImport);
+}
+
+TEST_F(ReportSurvivalTest, ImportersKeepTheCatalogThroughARollingRestartAndDdl) {
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  RunSuccessfully(*other_client_, "CREATE TABLE earlier (id int)");
+  std::string import_query = ExportSnapshot();
+  for (uint16_t round = 0; round < 4; ++round) {
+    SimulatedNode& coordinator = cluster_.GetNode(GetCoordinatorId(round % 2));
+    const NodeId other_id = GetCoordinatorId(1 - round % 2);
+    coordinator.Kill();
+    SimulatedNode& manager = *cluster_.deployment.FindPrimary(GetManagerId(0));
+    manager.Kill();
+    CHECK_OK(manager.Start());
+    simulation_.RunFor(5s);
+    client_ = cluster_.LogIn(other_id);
+    constexpr std::array kChanges = {"CREATE TABLE later (id int)",
+                                     "ALTER TABLE accounts RENAME balance TO amount",
+                                     "TRUNCATE accounts", "DROP TABLE accounts"};
+    RunSuccessfully(*client_, kChanges[round]);
+    CHECK_OK(coordinator.Start());
+    simulation_.RunFor(10s);
+    RunSuccessfully(*client_, import_query);
+    EXPECT_EQ(client_->RunQuery(kReportQuery), kReportResult) << round;
+    EXPECT_EQ(
+        client_->RunQuery("SELECT count(*) FROM pg_class WHERE relname IN ('earlier', 'later')"),
+        "0;SELECT 1;Z;");
+    import_query = ExportSnapshot();
+  }
+  RunSuccessfully(*client_, "COMMIT; SELECT * FROM earlier, later");
+}
+
+TEST_F(ReportSurvivalTest, AnExportKeepsItsCatalogWhateverTheMomentOfAChange) {
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  for (int round = 0; round < 40; ++round) {
+    RunSuccessfully(*client_, "COMMIT; BEGIN READ ONLY; SELECT sum(balance) FROM accounts");
+    const auto changer = LogInElsewhere();
+    changer->SendQuery("ALTER TABLE accounts RENAME TO renamed");
+    simulation_.RunFor(round * 200us);
+    const std::string import_query = ExportSnapshot();
+    simulation_.RunFor(1s);
+    const auto importer = LogInElsewhere();
+    RunSuccessfully(*importer, import_query);
+    EXPECT_EQ(importer->RunQuery(kReportQuery), kReportResult) << round;
+    RunSuccessfully(*importer, "COMMIT; ALTER TABLE renamed RENAME TO accounts");
+  }
+}
+
+TEST_F(ReportSurvivalTest, AnImporterHasNoPrivilegeThatWasRevokedSinceTheExport) {
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  RunSuccessfully(*other_client_, "GRANT SELECT ON accounts TO auditor");
+  RunSuccessfully(*client_, "COMMIT; BEGIN READ ONLY");
+  const std::string import_query = ExportSnapshot();
+  RunSuccessfully(*other_client_, "REVOKE SELECT ON accounts FROM auditor");
+  const auto importer = LogInElsewhere();
+  RunSuccessfully(*importer, import_query + "; SET LOCAL ROLE auditor");
+  EXPECT_EQ(importer->RunQuery(kReportQuery), "error 42501;Z;");
+}
+
+TEST_F(ReportSurvivalTest, ASessionThatNeedsALaterObjectCannotImport) {
+  const std::string import_query = ExportSnapshot();
+  RunSuccessfully(*other_client_, "CREATE ROLE later SUPERUSER; CREATE TYPE mood AS ENUM ('ok')");
+  for (const char* query : {"SET ROLE later", "CREATE TEMPORARY TABLE moods (value mood)"}) {
+    const auto importer = LogInElsewhere();
+    RunSuccessfully(*importer, query);
+    EXPECT_EQ(importer->RunQuery(import_query), "BEGIN;error 40001;Z;") << query;
+  }
 }
 
 TEST_F(ReportSurvivalTest, IdentifierEndsWithItsTransaction) {

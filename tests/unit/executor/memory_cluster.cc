@@ -212,7 +212,7 @@ class MemoryTransaction final : public Transaction {
   Task<Status> RunComputation(Task<Status> task) override { return task; }
   void ExposeId() override {}
   void SetLockTimeout(std::chrono::milliseconds) override {}
-  void ImportSnapshot(Snapshot) override {}
+  void ImportSnapshot(Snapshot, std::shared_ptr<const CatalogImage>) override {}
   bool CanAccessTables(const TableAccessSet&) override { return true; }
   Task<Status> WaitForTables(const TableAccessSet&) override { co_return {}; }
   Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }

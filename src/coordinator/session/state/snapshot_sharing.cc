@@ -2,11 +2,15 @@
 
 #include <charconv>
 
+#include "common/cluster_version.h"
 #include "common/codec.h"
 #include "coordinator/session/state/latest_privileges.h"
 
 namespace snapshard {
 namespace {
+
+// Each further attempt needs another DDL within one round trip to the manager.
+constexpr int kMaxExportAttemptCount = 8;
 
 std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
   return fmt::format("{}-{}", process_id, transaction_id);
@@ -54,6 +58,40 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
   co_return snapshot;
 }
 
+// Whether the session may depend on an object that `undo` removes.
+bool MayNeedLaterObject(SessionState& session, const CatalogDelta& undo) {
+  const auto is_removed = [&](ObjectId id) {
+    const auto entry = undo.definitions.find(id);
+    return entry != undo.definitions.end() && entry->second == nullptr;
+  };
+  const sql::Catalog& catalog = session.GetCatalog();
+  const sql::RoleDefinition* role = catalog.FindRole(session.GetAccessContext().role);
+  return is_removed(session.roles.GetLoginRoleId()) || is_removed(catalog.GetDatabaseId()) ||
+         (role != nullptr && is_removed(role->id)) ||
+         !session.block.GetTemporaryObjects().IsEmpty() || catalog.HasUncommittedChange();
+}
+
+// Returns the catalog of `exported`, from the newer one of the session's own snapshot.
+Task<Result<std::shared_ptr<const CatalogImage>>> FindCatalog(SessionState& session,
+                                                              const SessionSnapshot& exported) {
+  const std::shared_ptr<const CatalogImage> own = session.block.GetTransaction().GetCatalog();
+  if (own->version == exported.catalog_version) co_return own;
+  CO_ASSIGN_OR_RETURN(
+      auto stored,
+      co_await session.interrupter.RunInterruptibly(
+          session.host.GetTransactionService().FindExportedSnapshot(exported.transaction_id)));
+  if (!stored || !stored->catalog_undo || stored->catalog_version != exported.catalog_version ||
+      own->version < exported.catalog_version ||
+      MayNeedLaterObject(session, *stored->catalog_undo)) {
+    co_return MakeError(sql_state::kSerializationFailure,
+                        "the schema has changed since the snapshot was exported");
+  }
+  auto catalog = std::make_shared<CatalogImage>(*own);
+  stored->catalog_undo->base_version = own->version;
+  catalog->ApplyDelta(*stored->catalog_undo);
+  co_return std::shared_ptr<const CatalogImage>(std::move(catalog));
+}
+
 }  // namespace
 
 Result<std::string> ExportSnapshot(SessionState& session) {
@@ -73,8 +111,18 @@ Task<Result<std::string>> ExportSnapshotDurably(SessionState& session) {
                             .pin = {snapshot.GetVersion(), snapshot.GetXmax()},
                             .catalog_version = transaction.GetCatalog()->version,
                             .bytes = Encode(snapshot)};
-  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
-      session.host.GetTransactionService().StoreExportedSnapshot(std::move(exported))));
+  TransactionService& service = session.host.GetTransactionService();
+  // The manager discards an undo that misses a change, and its reply brings that change.
+  for (int attempt = 0; attempt < kMaxExportAttemptCount; ++attempt) {
+    const SnapshotVersion known_version = service.GetCachedCatalog()->version;
+    if (GetActiveClusterVersion() >= 6)
+      exported.catalog_undo = transaction.GetCatalog()->ComputeDelta(*service.GetCachedCatalog());
+    if (exported.ComputeCatalogUndoSize() > ExportedSnapshot::kMaxCatalogUndoSize)
+      exported.catalog_undo.reset();
+    CO_RETURN_IF_ERROR(
+        co_await session.interrupter.RunInterruptibly(service.StoreExportedSnapshot(exported)));
+    if (!exported.catalog_undo || service.GetCachedCatalog()->version == known_version) break;
+  }
   co_return identifier;
 }
 
@@ -94,15 +142,12 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
     co_return MakeError(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
                         identifier);
   }
-  if (exported->catalog_version != block.GetTransaction().GetCatalog()->version) {
-    co_return MakeError(sql_state::kSerializationFailure,
-                        "the schema has changed since the snapshot was exported");
-  }
+  CO_ASSIGN_OR_RETURN(auto catalog, co_await FindCatalog(session, *exported));
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(exported->bytes));
   FixSharedSnapshot(session);
   block.RecordSnapshotImport();
-  block.GetTransaction().ImportSnapshot(std::move(snapshot));
-  co_return Status();
+  block.GetTransaction().ImportSnapshot(std::move(snapshot), std::move(catalog));
+  co_return co_await block.AdoptSnapshotCatalog();
 }
 
 }  // namespace snapshard

@@ -4,7 +4,8 @@
 //
 // An identifier names a session and its transaction. The importer fetches the snapshot from that
 // session, so a client cannot make one up. Only the exporter keeps the row versions from cleanup:
-// after it has ended, an importer's read may fail with 40001.
+// after it has ended, an importer's read may fail with 40001. The managers keep the definitions
+// that DDL replaces meanwhile, so an importer has the exporter's catalog too.
 
 #include <string>
 

@@ -261,6 +261,14 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   co_return interrupter_.GetReason();
 }
 
+Task<Status> TransactionBlock::AdoptSnapshotCatalog() {
+  if (transaction_->GetCatalog()->version == catalog_->GetVersion()) co_return Status();
+  CHECK(!HasSavepoints() && !catalog_->HasUncommittedChange());
+  const Status status = co_await LoadCatalog();
+  if (!status.IsOk()) transaction_->Abort();
+  co_return status;
+}
+
 Task<Status> TransactionBlock::ConfirmError(const Status& error) {
   if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
   // A name or a label may be missing only because the snapshot precedes a lock's previous holder.

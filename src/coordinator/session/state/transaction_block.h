@@ -142,6 +142,8 @@ class TransactionBlock {
   // Replaces the snapshot and the catalog together, or neither. Requires: HasUnconfirmedSnapshot()
   // or IsSnapshotUnused().
   Task<Status> ConfirmSnapshot();
+  // Decodes the catalog of an imported snapshot. Requires: no savepoint and no DDL so far.
+  Task<Status> AdoptSnapshotCatalog();
   // Fails unless the statement that has given `error` would give it under a current snapshot too.
   Task<Status> ConfirmError(const Status& error);
   // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
