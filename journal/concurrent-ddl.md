@@ -22,3 +22,6 @@ A model-run review found one more rule that had relied on the abort: each change
 | After, alternating | 11.6, 9.4, 8.1 s | 10.4, 8.0, 7.4 s |
 
 `-j4` gains only 10 to 15% over `-j1`. The cause was not profiled; one job already runs on all 12 members.
+
+A second measurement had 6 tables of 150,000 rows, 2 groups, and 6 cores of a machine with a load average of 40 to 50. `-j1` took 3.9, 4.7 and 3.3 s, and `-j4` 4.9, 5.6 and 3.6 s, so **`-j4` was slower**.
+No transaction aborted. One job kept 2 to 4 cores busy, and four jobs used 17 to 48% more CPU time.

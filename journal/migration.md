@@ -47,3 +47,19 @@ A snapshot does not survive its exporter, so a restart repeats the unfinished ta
 
 A table without a key is scanned by each batch that updates or deletes in it. With rows of 6 KB, the test's ledger fell behind at about 300 transactions/s on an overloaded machine, and the cutover then never ended.
 It now fails after three growing rounds, and the test's load is bounded.
+
+## An independent trial
+
+A model that had not written the tool reproduced that hang, with the tool and the cluster on a seventh of one core. Under the unbounded load, the stream was 300 MB behind and the test had not reached its cutover after 225 s. The bounded test passed in 51 s.
+
+It then moved Gitea 1.25 and a billing schema in and back under load: 119 tables with 228,000 rows, enums, domains, `jsonb`, arrays, TOASTed values, triggers, policies, partitions and tables without a key.
+It killed `run` three times, and `verify`, `cutover` and `cutover --back` once each. PostgreSQL crashed twice, and coordinators, data primaries and a manager were killed. All 277 issues and 2,117 invoices that had been acknowledged were present, and an own checksum of each table was equal on both sides.
+It found that the plan listed the unsupported statements by their text, so that its first one was not the cause of the others.
+
+With 4 million accounts and 2 groups, on 3 cores for each side of a machine with a load average of 45 to 58:
+
+| Step | Result |
+|---|---|
+| Lag, with the source at 14,600 transactions/s, of which 9,000 write | 0.16 s at the median, 0.31 s at most, and 1.4 s at the takeover |
+| Pause of the cutover | 0.94 s |
+| Copy, alternating | 5.0, 4.8, 5.6 s. `pg_dump -j4` and `pg_restore -j4` into one unreplicated server: 3.8, 3.5, 3.8 s. **The copy was slower on so few cores** |

@@ -1,9 +1,11 @@
 """Temporary tables beside other sessions, backups, the feed and a standby."""
 
+import subprocess
+
 import psycopg
 import pytest
 
-from support.cluster import run_snapshard
+from support.cluster import run_snapshard, wait_until
 from test_archive import Archive, enable_archive
 from test_change_feed import open_feed
 from test_databases import get_outcome
@@ -14,7 +16,8 @@ SECRET_TABLE = """CREATE TEMP TABLE drafts (id serial PRIMARY KEY, note text UNI
 
 
 def has_secret(directory):
-    return any(b"SECRET" in path.read_bytes() for path in directory.rglob("*") if path.is_file())
+    """grep skips a file that a running node has just removed."""
+    return subprocess.run(["grep", "-rqs", "SECRET", directory]).returncode == 0
 
 
 def check_session_ends(session, statement):
@@ -126,3 +129,32 @@ def test_no_backup_feed_or_standby_has_a_temporary_row(start_cluster, tmp_path):
     run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path / "backup")
     assert not any(b"drafts" in path.read_bytes()
                    for path in (tmp_path / "backup").rglob("*") if path.is_file())
+    cluster.run("verify")
+
+
+def test_a_restored_cluster_drops_the_temporary_rows(start_cluster, tmp_path):
+    cluster = start_cluster(groups=1, coordinators=1)
+    archive = Archive(tmp_path / "archive")
+    archive.location.mkdir()
+    enable_archive(cluster, archive.location)
+    cluster.connect().execute(SECRET_TABLE.format(3))
+    archive.wait_until_archived()
+    with archive.restore(tmp_path / "restored", "--latest") as restored:
+        def is_erased():
+            restored.connect().execute("VACUUM FULL")
+            return not has_secret(restored.directory / "data")
+        wait_until(is_erased, timeout=120)
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "read committed"])
+def test_commit_actions_follow_pipelines(cluster, level):
+    session = cluster.connect(prepare_threshold=0)
+    session.execute(f"SET default_transaction_isolation = '{level}'")
+    session.execute("CREATE TEMP TABLE pending (id int PRIMARY KEY) ON COMMIT DELETE ROWS")
+    for _ in range(20):
+        with session.pipeline():
+            session.execute("INSERT INTO pending VALUES (%s)", [1])
+            cursor = session.execute("UPDATE pending SET id = id WHERE id = %s RETURNING id", [1])
+        assert cursor.fetchall() == [(1,)]
+        session.execute("INSERT INTO pending VALUES (%s)", [1])
+    assert get_outcome(session, "TABLE pending") == []
