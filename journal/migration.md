@@ -54,7 +54,7 @@ A model that had not written the tool reproduced that hang, with the tool and th
 
 It then moved Gitea 1.25 and a billing schema in and back under load: 119 tables with 228,000 rows, enums, domains, `jsonb`, arrays, TOASTed values, triggers, policies, partitions and tables without a key.
 It killed `run` three times, and `verify`, `cutover` and `cutover --back` once each. PostgreSQL crashed twice, and coordinators, data primaries and a manager were killed. All 277 issues and 2,117 invoices that had been acknowledged were present, and an own checksum of each table was equal on both sides.
-It found that the plan listed the unsupported statements by their text, so that its first one was not the cause of the others.
+It found that the plan listed the unsupported statements by their text, so that its first one was not the cause of the others. A `REVOKE CONNECT` of the source was not copied either.
 
 With 4 million accounts and 2 groups, on 3 cores for each side of a machine with a load average of 45 to 58:
 

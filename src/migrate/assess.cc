@@ -18,7 +18,7 @@ constexpr std::string_view kNoteQuery = R"(
     FROM pg_authid WHERE rolpassword LIKE 'md5%'
     UNION ALL SELECT format('the publication %I is not copied', pubname) FROM pg_publication
     WHERE pubname NOT LIKE 'snapshard_migration%'
-    UNION ALL SELECT 'the grants on the database are not copied: every role that can log in may connect'
+    UNION ALL SELECT 'of the grants on the database, only CONNECT and TEMPORARY are copied'
     FROM pg_database WHERE datname = current_database() AND datacl IS NOT NULL
     UNION ALL SELECT format('materialized view %s is refreshed once, after the copy', {})
     FROM pg_class c, pg_namespace n WHERE relkind = 'm' AND {})";

@@ -17,6 +17,7 @@ constexpr std::string_view kDisableLogging =
     "SET LOCAL log_min_duration_statement = -1; SET LOCAL log_min_duration_sample = -1;"
     "SET LOCAL log_transaction_sample_rate = 0; SET LOCAL track_activities = off;"
     "SET LOCAL pg_stat_statements.track = none;";
+constexpr const char* kDatabaseNameQuery = "SELECT quote_ident(current_database())";
 
 }  // namespace
 
@@ -32,10 +33,12 @@ Status PrepareReverseStream(Migration& migration) {
   if (migration.plan.reverse_connection_string.empty()) return {};
   const std::string password = absl::BytesToHexString(GenerateSecureBytes(24));
   ASSIGN_OR_RETURN(const std::string verifier, migration.target.MakePasswordVerifier(password));
+  ASSIGN_OR_RETURN(const std::string database_name, migration.target.ReadValue(kDatabaseNameQuery));
   RETURN_IF_ERROR(migration.target.Execute(fmt::format(
-      "CREATE ROLE {0} LOGIN REPLICATION PASSWORD {1};"
+      "CREATE ROLE {0} LOGIN REPLICATION PASSWORD {1}; GRANT CONNECT ON DATABASE {3} TO {0};"
       "CREATE PUBLICATION {0} FOR TABLE snapshard_migration.markers{2}",
-      migration.name, QuoteLiteral(verifier), FormatPublishedTables(migration.tables))));
+      migration.name, QuoteLiteral(verifier), FormatPublishedTables(migration.tables),
+      database_name)));
   ASSIGN_OR_RETURN(auto parameters,
                    ParseConnectionString(migration.plan.reverse_connection_string));
   parameters["user"] = migration.name;
@@ -130,8 +133,10 @@ Status RemoveReverseStream(Migration& migration) {
                    migration.target.ReadValue(fmt::format(
                        "SELECT oid FROM pg_roles WHERE rolname = '{}'", migration.name)));
   if (role_id.empty()) return {};
-  return migration.target.Execute(
-      fmt::format("DROP PUBLICATION IF EXISTS {0}; DROP ROLE {0}", migration.name));
+  ASSIGN_OR_RETURN(const std::string database_name, migration.target.ReadValue(kDatabaseNameQuery));
+  return migration.target.Execute(fmt::format(
+      "DROP PUBLICATION IF EXISTS {0}; REVOKE CONNECT ON DATABASE {1} FROM {0}; DROP ROLE {0}",
+      migration.name, database_name));
 }
 
 }  // namespace snapshard::migrate

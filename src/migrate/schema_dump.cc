@@ -24,7 +24,7 @@ namespace {
 // them.
 constexpr std::string_view kRoleQuery = R"(
     WITH roles AS ({0}),
-    source AS (SELECT oid FROM pg_database WHERE datname = current_database())
+    source AS (SELECT oid, datacl FROM pg_database WHERE datname = current_database())
     SELECT text FROM (
         SELECT 1, format('CREATE ROLE %I', rolname) FROM roles
         UNION ALL SELECT 2, format('ALTER ROLE %I %s', rolname, attribute)
@@ -51,6 +51,11 @@ constexpr std::string_view kRoleQuery = R"(
              split_part(item, '=', 1) AS name, substr(item, strpos(item, '=') + 1) AS value
         WHERE setdatabase = source.oid
            OR (setdatabase = 0 AND (setrole = 0 OR setrole IN (SELECT oid FROM roles)))
+        UNION ALL SELECT 7, format('REVOKE CONNECT, TEMPORARY ON DATABASE %I FROM PUBLIC', {1})
+        FROM source WHERE datacl IS NOT NULL
+        UNION ALL SELECT 8, format('GRANT %s ON DATABASE %I TO %s', privilege_type, {1},
+                                   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM source, aclexplode(datacl) WHERE privilege_type <> 'CREATE'
     ) AS statements (pass, text) ORDER BY pass, text)";
 
 // Returns a query for the rows of pg_authid that the target lacks.

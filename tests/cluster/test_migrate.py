@@ -111,6 +111,8 @@ def test_a_ledger_moves_in_and_back_while_each_step_is_interrupted(tmp_path, ser
         migration.query_source(SCHEMA + "; GRANT SELECT ON checked TO pg_read_all_data")
         assert "unsupported: GRANT SELECT ON" in migration.assess(check=False).stdout
         migration.add_replacement(BLOCKING_TRIGGER)
+        migration.query_source("""REVOKE ALL ON DATABASE postgres FROM PUBLIC;
+                                  GRANT CONNECT ON DATABASE postgres TO application""")
         migration.run("assess")
         with run_ledger_load(migration.source_url, migration.target_urls) as load:
             command = interrupt_copy(migration, server, cluster, load)
@@ -150,6 +152,9 @@ def test_a_ledger_moves_in_and_back_while_each_step_is_interrupted(tmp_path, ser
             "UNION ALL SELECT tgname FROM pg_trigger WHERE tgname LIKE 'snapshard%' "
             "UNION ALL SELECT relname FROM pg_class WHERE relreplident = 'f'") == []
         assert cluster.connect().execute("TABLE pg_replication_slots").fetchall() == []
+        assert cluster.connect().execute(
+            "SELECT has_database_privilege('application', 'snapshard', 'temporary')"
+        ).fetchone() == (False,)
         logs = [cluster.read_log(node["name"]) for node in cluster.get_nodes()]
         outputs = [command.read_output() for command in migration.commands]
         for text in [migration.plan_file.read_text(), *logs, *outputs]:
