@@ -1,16 +1,9 @@
-# An object of the release preset has both machine code and bitcode. Only `snapshard` is linked from
-# the bitcode, because that takes over three minutes of CPU time for each executable.
-if(CMAKE_CXX_FLAGS MATCHES "-fprofile-use")
-  set(link_time_optimization_options -flto=thin -ffat-lto-objects)
-endif()
-
 # Defines a static library from the .cc files of the current directory.
 # The remaining arguments are the targets that it depends on.
 function(snapshard_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   if(sources)
     add_library(${name} STATIC ${sources})
-    target_compile_options(${name} PRIVATE ${link_time_optimization_options})
     set(scope PUBLIC)
   else()
     add_library(${name} INTERFACE)

@@ -11,8 +11,3 @@ endif()
 
 add_executable(snapshard)
 target_link_libraries(snapshard PRIVATE cli)
-if(link_time_optimization_options)
-  target_link_options(snapshard PRIVATE ${link_time_optimization_options}
-                      LINKER:-mllvm=-profile-summary-cutoff-hot=999500
-                      LINKER:--thinlto-cache-dir=thinlto-cache,--thinlto-cache-policy=cache_size_bytes=1g)
-endif()
