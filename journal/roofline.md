@@ -1,6 +1,6 @@
 # What bounds the wallet on one machine
 
-[The last section](#the-highest-rate-within-50-ms-after-050) has the current table. The others are from before release 0.5.0.
+[The highest rate within 50 ms](#the-highest-rate-within-50-ms-after-050) has the current table, and [the last section](#less-work-for-each-statement) the changes since. The others are from before release 0.5.0.
 
 The estimate was 80 us of server CPU per transaction, and the first measurement 205 us at 85,000 tps.
 [The changes since](coordinator-cpu.md) gave these medians on an otherwise idle 32-core virtual machine, in us:
@@ -136,3 +136,62 @@ My wrong guess was that a latency-bound closed loop gains from earlier output. I
 
 The profile of a coordinator is flat: 37% in the kernel, 12% in OpenSSL, and no function of ours above 2% or source line above 0.5%. No cut of that size passes the noise.
 What remains is to shrink the code that a turn executes, or to make fewer passes through turns, with fewer sequential round trips or pipelined clients.
+
+## Less work for each statement
+
+**The target of 1.35 times is still missed.** The changes below give about 1.07 times in the closed loop, and part of that is the load generator's. `sustained_rate.py` itself was not run.
+
+### Counts
+
+Callgrind with simulated caches of 32 KiB and 512 KiB, user mode only, without the report. The coordinator has one loop and 64 TLS clients. Its turns are full, so these figures omit the cold start.
+
+| For each | Instructions | First-level instruction misses | Second-level data misses | Allocations | Our code that runs |
+|---|--:|--:|--:|--:|--:|
+| Statement on a coordinator, before | 39,250 | 1,399 | 401 | 32 | 245 KB |
+| The same, after | 36,480 | 1,228 | 402 | 32 | 246 KB |
+| Request on a primary, before | 25,600 | 1,270 | 109 | 32 | 204 KB |
+
+OpenSSL had 11,700 of the coordinator's instructions, without its calls of the allocator. The largest function of ours had 1,085. A statement runs more code than the first-level cache holds, so it fetches each line again.
+
+### Each change by itself
+
+Most rows are temporary switches, which all processes changed together every 20 to 30 ms, for 50 to 80 s, on a busy shared machine: 2 groups, 2 loops, 128 clients in a closed loop, and the data in memory.
+Two equal settings differed by up to 0.7% on the servers, and 2% on the load generator. The switches are not in the history. *Paired* means simultaneous clusters at 4,000/s, three times.
+
+| Change | CPU time of the coordinator | Others | Verdict |
+|---|--:|---|---|
+| Read all sockets of a turn, and then decrypt | -2.5% | Load generator -4% | **Kept** (cac3c7f5) |
+| And encrypt all output before the first send | -4% for both | Load generator -5.5% for both | **Kept** |
+| `ERR_clear_error()` only if the queue has an entry | -2% | About 2,000 instructions: it calls `free()` 32 times | **Kept** (8339b536) |
+| Trim jemalloc's thread cache every 4 MiB, in place of 64 KiB | -4% in one paired run with 16 MiB, whose equal settings differed by 1.5% | Refills fell from 1.33 to 0.17 for each statement. Up to 4 MiB more memory on a primary | **Kept** (b6bbeddd) |
+| A small table for the first 1,536 row locks | | Primary -2.5% | Dropped as a second path. 64 partitions that shrink earlier (14c6a6c2) touch about as many cache lines, and were not timed alone |
+| ThinLTO for the executable, paired | -2 to -3% | Server -3%. With a new profile -4 to -5%, and 11% fewer instructions of ours | Added in c3396ce0 and removed in 27b68fde: the build took 54 minutes of CPU time, where similar ones took 43 to 45, and the C++ tests would run other machine code |
+| A new profile | Not timed | 2% fewer instructions and 7% fewer instruction misses in our code; that build also had link-time optimization without imports | The training now has the main benchmark, increments and the payment applications |
+| Splitting functions into hot and cold parts, paired | 0 | | Dropped |
+| Prefetching the stream, the `SSL` object, the session, its frame, portal, statements and transaction, in three stages | -1% | | Dropped, for the [second time](coordinator-cpu.md) |
+| All Binds of a turn before its Executes | +1% | | Dropped |
+| One read of the clock for 64 calls, in place of 10 for each statement | -1% | | Dropped |
+| `send` and `recv` without glibc's cancellation points; OpenSSL's read-ahead | +1%; +3% | | Dropped |
+
+My wrong guess was again the prefetch. The first use of a session's memory has the most samples, and a prefetch did remove those, but took about as long itself. Page walks are the likely cause; the machine has no counters to show it.
+
+### Together
+
+32cf6250 against 14c6a6c2 in the benchmark's layout, on an otherwise idle machine, with the same outdated profile. Closed loops of 7 s, in four alternating rounds, all with exit status 0.
+Each cluster ran the old load generator and then the new one, so the latter's gain includes any effect of that order. The runs marked * lost 29 to 33% to CPU steal, and the others at most 2.5%.
+
+| Server | Load generator | Thousand/s | Server, us per commit | Coordinators' loops | Primaries' loops | Load generator | Reports |
+|---|---|---|---|---|---|---|---|
+| Old | Old | 74.9, 77.1, 71.5, 78.7 | 241, 234, 242, 223 | 150, 147, 152, 138 | 41, 41, 42, 38 | 85, 83, 85, 78 | 70, 67, 62, 67 |
+| New | Old | 74.6, 37.8*, 77.6, 82.5 | 237, 351*, 222, 210 | 147, 225*, 138, 131 | 41, 53*, 39, 36 | 84, 107*, 79, 76 | 67, 43*, 69, 72 |
+| Old | New | 75.3, 79.6, 75.2, 79.8 | 239, 230, 231, 221 | 149, 144, 145, 139 | 41, 40, 40, 38 | 81, 79, 80, 76 | 67, 67, 64, 70 |
+| New | New | 80.0, 35.6*, 79.8, 84.2 | 225, 354*, 219, 209 | 141, 230*, 137, 130 | 39, 52*, 38, 37 | 79, 103*, 76, 73 | 68, 40*, 70, 73 |
+
+In the three rounds without steal, the new server gained 0, 9 and 5% with the old load generator, and 6, 6 and 5% with the new one. Both together gained 7, 12 and 7%. The ranges of the servers overlap.
+Far below saturation, where a turn has few statements, the server's gain was 1 to 2% (paired).
+
+### What stands in the way
+
+The target needs about 230 us for each commit in all, where 295 remain. About 100 of them are the kernel's work for the clients' round trips on both sides, about 25 are OpenSSL's, and about 45 are the report, the standbys, the flushes and the manager.
+So our code on the coordinators, the primaries and the load generator would have to fall from about 125 us to 60. No layer has that: removing every allocation would save about 3% of a coordinator, and every clock read 1%.
+It would take a second executor for point statements that fits the instruction cache, or fewer round trips of the clients.
