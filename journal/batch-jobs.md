@@ -40,6 +40,9 @@ Overlapping ranges make the compactions write three times the index instead of o
 With four scan threads, the transfer p99 rose from 11 to 67 ms, so a build now gets one while the primary has traffic. It then took 2.3 us a row. The p99 was 8.7 ms in its first 10 s, against 16 and 10 without it,
 but **270 ms** over a whole build, against 166 just before it. That needs a quiet disk to settle.
 
+Later, with [kernel readahead](large-stores.md#resizes-as-pipelines), a local index on 16 million rows took 0.95 and 1.36 us a row, against 1.70 without it, and a global one 1.8, all on an overloaded machine.
+At 12 million rows they once took 1.5 and 2.6. Four times is still missed.
+
 ## Unique keys without the partition column
 
 | Option | Verdict |
@@ -54,3 +57,10 @@ With cold files, each search reads a filter from the disk; that was not measured
 
 An estimate can be wrong, so it only decides whether to count. As a separate step the count was never planned, because it cost the round trip that the generic plan had promised. It is now part of the fragment.
 On 12.5 million rows, an `UPDATE` of all fails after 4 s without a lock. Before, it locked rows for 10 s, until it had used its share of the memory. That share, often the lower limit, is still found only by the work.
+
+## An independent test
+
+A model-run test by another author ran jobs over 22 kinds of key, procedures, row security and a restore. It compared random writes and DDL on a partitioned table with those on a plain one,
+and ran writers at both isolation levels beside 84 index builds, 121 jobs, five resizes and one kill. No batch, entry or key was wrong.
+It found that `cluster verify` compared no keys of different partitions, and that two tests of index builds did not assert that their check reads the index. Both are fixed.
+At cluster version 5 it ran only the existing simulations, and it only read the refusal of a large statement.

@@ -107,6 +107,8 @@ The transfer p99 beside it was 13.4, 13.4 and 13.8 ms, and is 15.9, 14.3 and 13.
 
 ## The key format, and moving files (not built)
 
+This decision on files was [later replaced](#resizes-as-pipelines).
+
 `add-group` copies at 50 s/GB and purges at as much. Both experiments used RocksDB alone, once, on a loaded machine.
 
 With the bucket in front of the key, a move would copy whole files, but an ordered scan would merge the group's buckets. On 2 million cached rows in one file:
@@ -129,3 +131,38 @@ With today's keys, a source can scan its store, and write the rows with the move
 Building files takes an eighth of today's time in CPU, and key ranges can run in parallel. Its elapsed time was 10 to 17 s/GB on the loaded machine, so five times faster needs two threads or an idle core.
 Cloning a checkpoint does not help: from 64 to 65 groups, the target needs a 65th of each file of every source.
 The hard part is that all three members of the target must have the files before the log names them, which the resumable copy could provide.
+
+## Resizes as pipelines
+
+**The 50 s/GB were the default rate limit:** a GB has 25 million rows and index entries, and half of them moved at 250,000 a second. Without the limit, the scan, the log and the write-back still took turns.
+A profile gave 4.5 CPU-s/GB for the scan and 2.3 for each member's write-back, so one thread for each suffices if they overlap, and no file needs to move.
+
+| Option | Verdict |
+|---|---|
+| Built files | They save the log and the write-back, but not the scan, which is the slowest stage. Three members would need them before the log names them. Not built |
+| A compaction filter for the purge | For a half it would write only the remaining rows, but it rewrites the whole store for a 65th, and a returning bucket must wait for each member. Not built |
+| Several scan threads | They need bounds for each slice, and would take more from the transactions. Not built |
+| **The next scan overlaps the log entry, and 16 MiB may await the write-back** | Chosen, with slices of 1 MiB and a default of 1.5 million rows a second |
+| **Kernel readahead for sequential scans** | Chosen. The scan thread's share of time in disk waits fell from 33% to 8% |
+
+One group to two, with evicted files, beside 940 transactions/s (`benchmarks/resize.py`, or its prototype). All six members shared one disk, on 32 cores with a load average of 28 to 78.
+The times have a resolution of 1 s, and the purge includes the switch. A p99 is the median of each second's, in ms.
+
+| | Copy, s/GB | Purge, s/GB | p99 before, in the copy, in the purge |
+|---|---|---|---|
+| 0.18 GB, before | 61, 61, 61 | 56, 55, 61 | 31, 33, 32; 17, 19, 15; 11, 13, 15 |
+| 0.18 GB, now | 11, 17 | 17, 11 | 10, 23, 44; 12, 18, 30 |
+| 1.9 GB, before | 52 | 52 | 13, 28, 18 |
+| 1.9 GB, pipelines without readahead or a limit, load 60 | 18, 16 | 15, 12 | 35, 44, 38; 23, 39, 30 |
+| The same with readahead, load 58 | 13 | **15** | 27, 53, 71 |
+| 1.9 GB, now, load 28 and 49 | 9.0, 10.6 | 8.9, **14.4** | 11, **58, 39**; 15, **90, 98** |
+| The same with the target in `/dev/shm`, load 38 | 8.9 | 8.9 | 13, 13, **32** |
+| 1.5 GB, now, load 45 | 10.3 | 10.3 | 20, 41, 50 |
+
+The pipelines' own gain was measured only at 0.18 GB, once, without a limit: the copy took 4 s with and without them, and the purge 3 s against 5. `remove-group` took 14 s/GB, once.
+On an idle machine with only the source's primary on the disk, 0.2 GB took 2 to 3 s for each phase in three runs. The p99 was 10 to 11 ms before, 18 to 19 in the copy, and 29 to 51 in the purge, one of whose seconds has the switch's drain.
+The three runs at 1.9 GB there reached a timeout of 200 s that included the load.
+
+**So five times is reached at 1.9 GB only while the scan gets a core, and the p99 more than doubles beside a purge, and beside a copy to the same disk.** The copy to another disk did not change it.
+A purge makes each member write 3.8 GB for a store of 1.9 GB, half of it in compactions, and the mean flush of the log rose from 0.5 to 1.1 ms. The space returns only as those compactions end.
+A rate that follows the flush latency, or the compaction filter, would be the next step.

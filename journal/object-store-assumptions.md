@@ -32,8 +32,18 @@ One group with 75 MB, against a mock store that takes 200 ms for each chunk, on 
 
 That table is append-only and was not compacted in between, which is the best case. The times exclude the hashing before the first chunk.
 
+## Resuming after a restart
+
+| Option | Verdict |
+|---|---|
+| Keep the checkpoint across the restart | It pins its files for as long as the member is no writer, and the log can pass it |
+| A new attempt shares the chunks of the old one | Each removal of an attempt would have to know who shares them |
+| **The member continues its own attempt, with a new checkpoint** | Chosen. The lease already decides between removal and publication, and the hashes find the unchanged files |
+
+A standby does not resume, because only an uploader has checked that it continues the archive's history. The simulation tests this; its time was not measured.
+
 ## What stands in the way
 
 - Each base backup still reads the store twice, to hash and to verify it. It could skip the shared files by the fingerprints and the single-file verification that seeding uses.
-- An attempt does not survive a restart or a change of the writer, because its checkpoint is local. Another member shares no file.
+- An attempt does not survive a change of the writer, because another member shares no file.
 - A restore downloads each member's chunks one at a time.
