@@ -156,12 +156,12 @@ OpenSSL had 11,700 of the coordinator's instructions, without its calls of the a
 ### Each change by itself
 
 Most rows are temporary switches, which all processes changed together every 20 to 30 ms, for 50 to 80 s, on a busy shared machine: 2 groups, 2 loops, 128 clients in a closed loop, and the data in memory.
-Two equal settings differed by up to 0.7% on the servers, and 2% on the load generator. The switches are not in the history. *Paired* means simultaneous clusters at 4,000/s, three times.
+Two equal settings differed by up to 0.7% on the servers, and 2% on the load generator, and the primaries varied by up to 2% with switches that do not affect them. The switches are not in the history. *Paired* means simultaneous clusters at 4,000/s, three times.
 
 | Change | CPU time of the coordinator | Others | Verdict |
 |---|--:|---|---|
 | Read all sockets of a turn, and then decrypt | -2.5% | Load generator -4% | **Kept** (cac3c7f5) |
-| And encrypt all output before the first send | -4% for both | Load generator -5.5% for both | **Kept** |
+| And encrypt all output before the first send | -3 to -4% for both | Load generator -5.5% for both | **Kept** |
 | `ERR_clear_error()` only if the queue has an entry | -2% | About 2,000 instructions: it calls `free()` 32 times | **Kept** (8339b536) |
 | Trim jemalloc's thread cache every 4 MiB, in place of 64 KiB | -4% in one paired run with 16 MiB, whose equal settings differed by 1.5% | Refills fell from 1.33 to 0.17 for each statement. Up to 4 MiB more memory on a primary | **Kept** (b6bbeddd) |
 | A small table for the first 1,536 row locks | | Primary -2.5% | Dropped as a second path. 64 partitions that shrink earlier (14c6a6c2) touch about as many cache lines, and were not timed alone |
@@ -192,6 +192,6 @@ Far below saturation, where a turn has few statements, the server's gain was 1 t
 
 ### What stands in the way
 
-The target needs about 230 us for each commit in all, where 295 remain. About 100 of them are the kernel's work for the clients' round trips on both sides, about 25 are OpenSSL's, and about 45 are the report, the standbys, the flushes and the manager.
+The target needs about 230 us for each commit in all, where 295 remain. The rest of this is estimated from the profiles. About 100 of them are the kernel's work for the clients' round trips on both sides, about 25 are OpenSSL's, and about 45 are the report, the standbys, the flushes and the manager.
 So our code on the coordinators, the primaries and the load generator would have to fall from about 125 us to 60. No layer has that: removing every allocation would save about 3% of a coordinator, and every clock read 1%.
 It would take a second executor for point statements that fits the instruction cache, or fewer round trips of the clients.
