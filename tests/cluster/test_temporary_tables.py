@@ -29,7 +29,7 @@ def check_session_ends(session, statement):
 def test_other_sessions_see_no_temporary_table_and_no_catalog_change(cluster, connection):
     connection.execute("CREATE TABLE public.drafts AS SELECT 'permanent' AS note")
     first, second, other = cluster.connect(0), cluster.connect(1), cluster.connect(1)
-    # The import of a snapshot fails after any change of the catalog, as does this transaction.
+    # This transaction fails after any change of the catalog.
     connection.execute("BEGIN; CREATE ROLE temporary_tester")
     snapshot = other.execute("BEGIN; SELECT pg_export_snapshot()")
     snapshot.nextset()
