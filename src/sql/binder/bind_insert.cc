@@ -307,6 +307,8 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
   scope.ranges.clear();
   scope.tables.clear();
   RETURN_IF_ERROR(CheckTargetReads(table, existing.columns));
+  // It has the defaults, and the values that triggers have set.
+  RETURN_IF_ERROR(CheckTargetReads(table, excluded.columns));
   return result;
 }
 

@@ -135,7 +135,9 @@ constexpr SystemViewDefinition kViews[] = {
        LEFT JOIN pg_namespace dn ON dn.oid = dt.typnamespace AND dt.typtype = 'd'
        LEFT JOIN (pg_depend p JOIN pg_sequence s ON s.seqrelid = p.objid AND p.deptype = 'i')
          ON p.refobjid = r.oid AND p.refobjsubid = a.attnum
-       WHERE r.relkind IN ('r', 'p', 'v'))"},
+       WHERE r.relkind IN ('r', 'p', 'v') AND (pg_has_role(r.relowner, 'usage')
+         OR has_column_privilege(r.oid, a.attnum, 'select, insert, update, references')
+         OR has_table_privilege(r.oid, 'delete, truncate, trigger')))"},
     {kInformationSchemaId, "table_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
               k.conname AS constraint_name, current_database() AS table_catalog,
