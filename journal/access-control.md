@@ -40,7 +40,23 @@ Forty random DDL runs with column grants were compared with PostgreSQL, and rest
 ## Limits
 
 A limit for each statement can deadlock: a transaction that holds a row waits for the slot of a statement that waits for that row. So the unit is the transaction, and it waits before it has a snapshot.
-The memory limit only caps `work_mem`. A hard limit for each role would have to travel with every fragment to the data nodes, and is not built.
+The first memory limit only capped `work_mem`, so `array_agg()` could still take half of a node's query memory. `snapshard.max_query_memory` replaces it. A computation's checkpoints compare its existing
+memory count with the limit, which travels in the unused high bits of each fragment's budget, so a request without a limit has the same bytes as before.
+That count also keeps what the session frees outside a computation. Resetting it for each statement would let cursors exceed the limit, and never resetting it would fail long transactions. So each execution records its own part.
+
+## The independent review
+
+A model-run review compared about 160 statements under column grants with PostgreSQL 15, and tried about 70 for missing or revealing audit records. It found these, which now have tests:
+
+| Finding | Cause |
+|---|---|
+| `BEGIN; REVOKE ... FROM snapshard_audit; SELECT ...; ROLLBACK` left only the record of a revocation that never committed | The check used the transaction's own catalog |
+| A change feed sent a chosen table without a record | The records were written at its start, and a publication can grow |
+| A transaction that began with Describe or Close skipped its role's queue | Only Query, Parse and Bind took a ticket |
+| With a limit of one transaction, the holder of an advisory lock waited behind the lock's waiter | The ticket ended with the transaction, and the lock did not |
+| `excluded.column` needed no privilege, and `information_schema.columns` listed columns without one | Both differed from PostgreSQL |
+
+It found no fault in the time limit, the upgrade from 0.5.0, or the encrypted archive with a standby, a promotion, S3, expiry, `recover-group`, and wrong or missing keys.
 
 ## Encryption
 

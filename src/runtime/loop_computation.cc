@@ -18,10 +18,23 @@ constexpr Duration kMaxShortRunTime = 2ms;
 // The clock of a simulation stands still within a turn, so this alone ends a slice there.
 constexpr Duration kMinCheckpointDuration = 2us;
 
+bool IsOutOfMemory(const LimitedComputation& computation) {
+  return computation.is_out_of_memory ||
+         (computation.memory_limit > 0 && computation.memory_size > computation.memory_limit);
+}
+
+Error MakeMemoryError(const LimitedComputation& computation) {
+  if (computation.is_out_of_memory) return MakeQueryMemoryError();
+  Error error = MakeError(sql_state::kOutOfMemory, "out of memory");
+  error.detail = fmt::format("The statement needs more than snapshard.max_query_memory ({} kB).",
+                             computation.memory_limit >> 10);
+  return error;
+}
+
 }  // namespace
 
 // The part of a computation that runs on another thread, and may outlive it.
-class LoopComputation::OffLoopJob final : public Computation {
+class LoopComputation::OffLoopJob final : public LimitedComputation {
  public:
   void Run(Function<void()>& job) {
     const ScopedValue state(GetThreadState(), {this, kCostPerCheckpoint});
@@ -35,10 +48,12 @@ class LoopComputation::OffLoopJob final : public Computation {
 
   std::atomic<bool> is_abandoned = false;
   bool is_finished = false;  // Only for the loop.
+  Status memory_error;       // Set if a checkpoint has ended the job for its memory.
 
  private:
   void RunCheckpoint() override {
-    if (is_abandoned || is_out_of_memory) throw ComputationUnwind();
+    if (IsOutOfMemory(*this)) memory_error = MakeMemoryError(*this);
+    if (is_abandoned || !memory_error.IsOk()) throw ComputationUnwind();
   }
   void RunOffLoop(OffLoopWork /*kind*/, Function<void()> job) override { job(); }
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
@@ -46,11 +61,16 @@ class LoopComputation::OffLoopJob final : public Computation {
 
 LoopComputation::LoopComputation(ComputationContext& context) : context_(context) {
   memory_size = std::exchange(context_.memory_size_, 0);
+  memory_limit = context_.memory_limit_;
+  retained_size = context_.retained_size_;
 }
 
 LoopComputation::~LoopComputation() {
   StopInnermostCoroutine();
   context_.memory_size_ += memory_size;
+  if (memory_limit == 0) return;
+  context_.memory_limit_ = memory_limit;
+  context_.retained_size_ = std::move(retained_size);
 }
 
 void LoopComputation::StopInnermostCoroutine() {
@@ -132,7 +152,7 @@ void LoopComputation::SuspendFiber() {
 }
 
 void LoopComputation::RunCheckpoint() {
-  if (is_out_of_memory) Fail(MakeQueryMemoryError());
+  if (IsOutOfMemory(*this)) Fail(MakeMemoryError(*this));
   const TimePoint now = context_.loop_.GetTime();
   const Duration duration =
       std::max(now - std::exchange(checkpoint_time_, now).value_or(now), kMinCheckpointDuration);
@@ -154,6 +174,7 @@ void LoopComputation::RunOffLoop(OffLoopWork kind, Function<void()> job) {
   if (running_fiber_ == nullptr) return job();
   const auto off_loop_job = std::make_shared<OffLoopJob>();
   off_loop_job->memory_size = memory_size;
+  off_loop_job->memory_limit = memory_limit;
   const absl::Cleanup abandon_job = [&] { off_loop_job->is_abandoned = true; };
   context_.loop_.GetComputationScheduler().GetWorker(kind).Submit(
       [off_loop_job, job = std::move(job)]() mutable { off_loop_job->Run(job); },
@@ -164,6 +185,7 @@ void LoopComputation::RunOffLoop(OffLoopWork kind, Function<void()> job) {
   while (!off_loop_job->is_finished) SuspendFiber();
   memory_size = off_loop_job->memory_size;
   if (off_loop_job->is_out_of_memory) Fail(MakeQueryMemoryError());
+  if (!off_loop_job->memory_error.IsOk()) Fail(off_loop_job->memory_error);
 }
 
 void LoopComputation::Sleep(Duration duration) {

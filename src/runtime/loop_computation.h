@@ -6,7 +6,7 @@
 #include <coroutine>
 #include <memory>
 
-#include "common/computation.h"
+#include "common/limited_computation.h"
 #include "common/status.h"
 #include "common/task.h"
 #include "runtime/event_loop.h"
@@ -22,7 +22,9 @@ using PreemptionHook =
 
 // One call of ComputationContext::Run(). Whenever its coroutines run on the loop, they do on a
 // fiber.
-class LoopComputation final : public Computation, public ScheduledCall, public PreemptionHook {
+class LoopComputation final : public LimitedComputation,
+                              public ScheduledCall,
+                              public PreemptionHook {
  public:
   explicit LoopComputation(ComputationContext& context);
   // Unwinds the synchronous calls in which it is suspended.
@@ -66,7 +68,9 @@ class LoopComputation final : public Computation, public ScheduledCall, public P
 // query memory. It outlives them.
 class ComputationContext {
  public:
-  explicit ComputationContext(EventLoop& loop) : loop_(loop) {}
+  // See LimitedComputation for `memory_limit`.
+  explicit ComputationContext(EventLoop& loop, int64_t memory_limit = 0)
+      : loop_(loop), memory_limit_(memory_limit) {}
 
   // Runs `task`, whose result is a Status or a Result, as a computation. A checkpoint can end it
   // with 53200 or the reason of an interrupt. Requires: it starts and ends on the loop's thread,
@@ -124,6 +128,8 @@ class ComputationContext {
   }
 
   EventLoop& loop_;
+  int64_t memory_limit_;
+  std::shared_ptr<int64_t> retained_size_;
   Duration run_time_{};
   Duration max_run_time_ = Duration::max();
   Status run_time_error_;

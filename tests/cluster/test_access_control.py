@@ -35,6 +35,8 @@ STEPS = [
     ("clerk", "SELECT id, holder, (SELECT count(*) FROM cards) FROM cards", None),
     ("clerk", "SELECT id FROM cards FOR UPDATE", None),
     ("clerk", "SELECT id FROM card_view", None),
+    ("clerk", "SELECT column_name::text FROM information_schema.columns "
+              "WHERE table_name = 'cards' ORDER BY 1", None),
     ("clerk", "CREATE VIEW own_view AS SELECT id FROM cards; SELECT * FROM own_view", None),
     ("clerk", "CREATE VIEW pan_view AS SELECT pan FROM cards; SELECT 1 FROM pan_view", DENIED),
     ("clerk", "CREATE FUNCTION pans() RETURNS SETOF text STABLE LANGUAGE sql "
@@ -59,6 +61,7 @@ STEPS = [
         "INSERT INTO cards VALUES (2) RETURNING *",
         "INSERT INTO cards VALUES (1) ON CONFLICT (id) DO UPDATE SET holder = cards.pan",
         "INSERT INTO cards VALUES (1) ON CONFLICT (id) DO UPDATE SET pan = ''",
+        "INSERT INTO cards VALUES (1) ON CONFLICT (id) DO UPDATE SET holder = excluded.pan",
         "MERGE INTO notes USING cards ON false WHEN NOT MATCHED THEN INSERT VALUES (1, pan)",
         "MERGE INTO cards USING notes ON true WHEN MATCHED THEN UPDATE SET holder = pan",
         "MERGE INTO cards USING notes ON true WHEN MATCHED THEN UPDATE SET pan = text",
@@ -241,7 +244,7 @@ def test_the_stored_features_need_cluster_version_6(tmp_path):
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk", "GRANT pg_monitor TO clerk",
         "ALTER ROLE clerk CONNECTION LIMIT 1", "ALTER ROLE clerk VALID UNTIL 'infinity'",
         "ALTER DATABASE snapshard CONNECTION LIMIT 1",
-        "ALTER ROLE clerk SET snapshard.max_work_mem = '1MB'"]
+        "ALTER ROLE clerk SET snapshard.max_query_memory = '64MB'"]
     old_binary = get_released_binary("85d957d2")
     with reserve_cluster(tmp_path, 1, 1) as cluster:
         cluster.run("up", "--groups", 1, "--coordinators", 1, "--port", cluster.first_port,

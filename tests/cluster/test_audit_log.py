@@ -5,6 +5,7 @@ import json
 import psycopg
 import pytest
 
+from support.change_feed import FeedConnection
 from support.cluster import run_cluster, wait_until
 
 ALL_EVENTS = "login, failed_login, ddl, role, denied, read, write"
@@ -218,3 +219,32 @@ def test_a_flood_of_failed_logins_is_counted(start_cluster):
     omitted_count = cluster.get_metrics("coordinator-0")[
         "snapshard_coordinator_audit_omitted_logins_total"]
     assert len(read_records(cluster)) + omitted_count == attempt_count
+
+
+@pytest.mark.parametrize("revocation", [
+    "REVOKE ALL ON cards FROM snapshard_audit",
+    "ALTER TABLE cards OWNER TO snapshard_audit; ALTER TABLE cards OWNER TO snapshard"])
+def test_an_uncommitted_revocation_hides_no_read(cluster, revocation):
+    connection = cluster.connect()
+    with connection.transaction(force_rollback=True):
+        connection.execute(revocation)
+        for statement in ["TABLE card_view", "CREATE TABLE leaked AS TABLE cards"]:
+            reader = RecordReader(cluster)
+            connection.execute(statement)
+            assert reader.take_fields("event", "table").count(("read", "public.cards")) == 1
+
+
+def test_a_change_feed_records_the_tables_that_are_published_or_chosen_later(cluster):
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE published (id int); CREATE TABLE chosen (id int); "
+                       "GRANT SELECT ON published TO snapshard_audit; "
+                       "CREATE PUBLICATION late FOR TABLE chosen")
+    connection.execute("SELECT pg_create_logical_replication_slot('late', 'pgoutput')")
+    with FeedConnection(cluster.get_urls()[0]).start_stream("late", "late") as feed:
+        connection.execute("ALTER PUBLICATION late ADD TABLE published")
+        reader = RecordReader(cluster)
+        connection.execute("INSERT INTO published VALUES (1); INSERT INTO chosen VALUES (1)")
+        feed.read_changes(connection)
+        assert reader.take_fields("event", "table") == [("read", "public.published")]
+        connection.execute("GRANT SELECT ON chosen TO snapshard_audit")
+        wait_until(lambda: ("read", "public.chosen") in reader.take_fields("event", "table"))

@@ -16,19 +16,33 @@ PrivilegeMask GetAuditedPrivileges(const Catalog& catalog, ObjectId table_id) {
   return privileges;
 }
 
+// Includes those of its parent and its partitions.
+PrivilegeMask CollectAuditedPrivileges(const Catalog& catalog, const TableDefinition& table) {
+  const auto get_with_parent = [&](ObjectId id) {
+    const auto* member = catalog.Find<TableDefinition>(id);
+    return member == nullptr ? 0
+                             : GetAuditedPrivileges(catalog, id) |
+                                   GetAuditedPrivileges(catalog, member->parent_id);
+  };
+  PrivilegeMask privileges = get_with_parent(table.id);
+  for (const TableDefinition& partition : table.partitions)
+    privileges |= get_with_parent(partition.id);
+  return privileges;
+}
+
 }  // namespace
 
 std::vector<AuditedAccess> ListAuditedAccesses(const Catalog& catalog,
-                                               const TableAccessSet& accesses) {
+                                               const TableAccessSet& accesses,
+                                               const Catalog* committed) {
   std::vector<AuditedAccess> result;
-  if (catalog.FindRole(kAuditRoleName) == nullptr) return result;
+  if (committed != nullptr && committed->FindRole(kAuditRoleName) == nullptr) committed = nullptr;
+  if (committed == nullptr && catalog.FindRole(kAuditRoleName) == nullptr) return result;
   for (const TableAccess& access : accesses.GetAccesses()) {
     const auto* table = catalog.Find<TableDefinition>(access.table_id);
     if (table == nullptr) continue;
-    PrivilegeMask privileges =
-        GetAuditedPrivileges(catalog, table->id) | GetAuditedPrivileges(catalog, table->parent_id);
-    for (const TableDefinition& partition : table->partitions)
-      privileges |= GetAuditedPrivileges(catalog, partition.id);
+    PrivilegeMask privileges = CollectAuditedPrivileges(catalog, *table);
+    if (committed != nullptr) privileges |= CollectAuditedPrivileges(*committed, *table);
     if ((privileges & kSelectPrivilege) != 0 &&
         (access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0)
       result.push_back({table, /*is_write=*/false});

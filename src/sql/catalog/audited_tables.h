@@ -18,8 +18,10 @@ struct AuditedAccess {
 };
 
 // A partitioned table and its partitions have the same rows, so a grant on one covers the accesses
-// through the other. The check of a foreign key is no read.
+// through the other. The check of a foreign key is no read. The grants of `committed`, which is
+// `catalog` without its uncommitted DDL or null, count too, since a REVOKE can be rolled back.
 std::vector<AuditedAccess> ListAuditedAccesses(const Catalog& catalog,
-                                               const TableAccessSet& accesses);
+                                               const TableAccessSet& accesses,
+                                               const Catalog* committed = nullptr);
 
 }  // namespace snapshard::sql

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "common/limited_computation.h"
 #include "common/scoped_value.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/executor/coordinator_state.h"
@@ -73,6 +74,10 @@ class StatementExecution final : public Execution, private CallingStatement {
     }
   }
 
+  ~StatementExecution() override {
+    if (transaction_memory_size_ != nullptr) *transaction_memory_size_ -= memory_size_;
+  }
+
   Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
     const bool has_row_limit = needed_row_count <= INT32_MAX;
     if (needed_row_count > 0 && !root_ && !stored_rows_) {
@@ -92,7 +97,8 @@ class StatementExecution final : public Execution, private CallingStatement {
     }
     const size_t row_count_hint =
         withholds_rows_ ? kBatchRowCount : std::min<uint64_t>(needed_row_count, kBatchRowCount);
-    return coordinator_.transaction.RunComputation(ComputeBatch(batch, row_count_hint));
+    return coordinator_.transaction.RunComputation(
+        ComputeBatch(batch, row_count_hint, /*is_outermost=*/Computation::GetCurrent() == nullptr));
   }
 
   void SetLastRequestHandler(Function<void()> handler) override {
@@ -140,7 +146,24 @@ class StatementExecution final : public Execution, private CallingStatement {
            std::cmp_greater(max_row_count->AsInteger(), row_count);
   }
 
-  Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
+  // The session frees results and closes cursors outside a computation, which still counts their
+  // memory. So each statement adds what it holds to the transaction's size, until it is destroyed.
+  Task<Status> ComputeLimitedBatch(RowBatch& batch, size_t row_count_hint) {
+    LimitedComputation& computation = *LimitedComputation::GetCurrent();
+    state_.memory_budget_bytes = std::min<size_t>(
+        state_.memory_budget_bytes, computation.memory_limit / LimitedComputation::kSpillDivisor);
+    transaction_memory_size_ = computation.retained_size;
+    const int64_t other_size = *transaction_memory_size_ - memory_size_;
+    computation.memory_size = *transaction_memory_size_;
+    const Status status = co_await ComputeBatch(batch, row_count_hint, /*is_outermost=*/false);
+    const int64_t size = std::max<int64_t>(computation.memory_size - other_size, 0);
+    *transaction_memory_size_ += size - std::exchange(memory_size_, size);
+    co_return status;
+  }
+
+  Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint, bool is_outermost) {
+    if (is_outermost && LimitedComputation::GetCurrentLimit() > 0) [[unlikely]]
+      co_return co_await ComputeLimitedBatch(batch, row_count_hint);
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
         StatementTransaction& transaction = coordinator_.transaction;
@@ -340,6 +363,8 @@ class StatementExecution final : public Execution, private CallingStatement {
   PendingChecks* pending_checks_ = nullptr;
   uint32_t remaining_ordered_lock_count_ = 0;
   std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<int64_t> transaction_memory_size_;  // Null without a memory limit.
+  int64_t memory_size_ = 0;                           // This statement's part of it.
   bool is_row_work_;
   bool is_part_of_ddl_;
   bool has_current_snapshot_;

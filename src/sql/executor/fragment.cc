@@ -1,5 +1,6 @@
 #include "sql/executor/fragment.h"
 
+#include "common/limited_computation.h"
 #include "common/planning_work.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
@@ -47,7 +48,10 @@ class PlanExecution final : public FragmentExecution {
   Status DecodeArguments(std::string_view arguments) {
     // `arguments` would not outlive a preemption.
     Decoder decoder(arguments_.assign(arguments));
-    state_.memory_budget_bytes = decoder.ReadVarint() << 10;
+    const uint64_t memory_sizes = decoder.ReadVarint();  // See EncodeSharedArguments().
+    state_.memory_budget_bytes = (memory_sizes & UINT32_MAX) << 10;
+    if (LimitedComputation* computation = LimitedComputation::GetCurrent())
+      computation->memory_limit = static_cast<int64_t>(memory_sizes >> 32 << 10);
     chunk_row_count_ = decoder.ReadVarint();
     if (plan_.uses_settings) decoder.Read(state_.context.settings);
     for (const uint32_t index : plan_.shared_parameters) decoder.Read(state_.parameters[index]);

@@ -1,5 +1,7 @@
 #include "sql/executor/remote_call.h"
 
+#include "common/cluster_version.h"
+#include "common/limited_computation.h"
 #include "sql/executor/request_pattern.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/row_encoding.h"
@@ -107,7 +109,11 @@ std::string EncodeSharedArguments(const physical::RemoteCall& call, size_t first
                                   const ExecutionState& state) {
   std::string arguments;
   Encoder encoder(arguments);
-  encoder.WriteVarint(state.memory_budget_bytes >> 10);
+  // In KiB: the budget in the low 32 bits, and the memory limit above them.
+  const uint64_t limit_bytes =
+      GetActiveClusterVersion() >= 6 ? LimitedComputation::GetCurrentLimit() : 0;
+  encoder.WriteVarint(std::min<uint64_t>(state.memory_budget_bytes >> 10, UINT32_MAX) |
+                      limit_bytes >> 10 << 32);
   encoder.WriteVarint(first_chunk_row_count);
   if (call.uses_settings) encoder.Write(state.context.settings);
   for (const uint32_t index : call.shared_parameters) encoder.Write(state.parameters[index]);

@@ -210,14 +210,15 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   planned->has_ordered_locks = ordered_query != nullptr && !ordered_query->order_by.empty() &&
                                !planned->has_non_waiting_lock &&
                                sql::HasOnDemandVariant(*planned->plan);
-  planned->has_audited_access =
+  planned->may_have_audited_access =
+      inputs.catalog->HasUncommittedChange() ||
       !sql::ListAuditedAccesses(*inputs.catalog, sql::GetTableAccesses(*planned->plan)).empty();
   // A delegated call takes no increment locks, so it would wait for all their holders. Only a
   // session checks and records the use of an expanded routine, or writes the audit log.
   planned->is_delegable =
       variable_names_ != nullptr && planned->routine_use != sql::RoutineUse::kOther &&
       sql::IsSelfContained(*planned->plan) && !sql::HasIncrementPlan(*planned->plan) &&
-      planned->expanded_routine_ids.empty() && !planned->has_audited_access;
+      planned->expanded_routine_ids.empty() && !planned->may_have_audited_access;
   // No other message is handled while a routine runs.
   if (planned->routine_use == sql::RoutineUse::kNone)
     planned->request_pattern = sql::GetRequestPattern(*planned->plan);

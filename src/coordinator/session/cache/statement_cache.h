@@ -109,8 +109,8 @@ struct PlannedStatement {
   bool locks_all_reads = false;
   bool has_ordered_locks = false;  // It may wait for the locks of several rows, and has ORDER BY.
   bool has_non_waiting_lock = false;
-  bool is_delegable = false;        // It is a query of a routine, and can run on a data node.
-  bool has_audited_access = false;  // See sql/catalog/audited_tables.h.
+  bool is_delegable = false;             // It is a query of a routine, and can run on a data node.
+  bool may_have_audited_access = false;  // See sql/catalog/audited_tables.h.
   sql::RequestPattern request_pattern;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;

@@ -238,7 +238,8 @@ Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& me
                        ClientMessage& bind_message) -> Task<Result<std::shared_ptr<Portal>>> {
     co_return session.HandleBind(bind_message);
   };
-  ComputationContext context(state_.host.GetLoop());
+  ComputationContext context(state_.host.GetLoop(),
+                             state_.variables.GetValues().max_query_memory_bytes);
   co_return co_await state_.interrupter.RunInterruptibly(context.Run(bind(*this, message)));
 }
 

@@ -25,6 +25,12 @@ bool StartsStatement(char message_type) {
          message_type == frontend::kBind;
 }
 
+// Whether a message that arrives outside a transaction begins an implicit one.
+bool StartsTransaction(char message_type) {
+  return StartsStatement(message_type) || message_type == frontend::kDescribe ||
+         message_type == frontend::kExecute || message_type == frontend::kClose;
+}
+
 Error MakeShutdownError() {
   return MakeError(sql_state::kAdminShutdown,
                    "terminating connection because the coordinator is shutting down");
@@ -160,7 +166,7 @@ Task<Status> Session::ServeMessages() {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
     if (state_.variables.GetValues().max_concurrent_transaction_count > 0 && !role_ticket_ &&
-        StartsStatement(message->type) && !is_skipping_to_sync_ &&
+        StartsTransaction(message->type) && !is_skipping_to_sync_ &&
         state_.block.GetState() == BlockState::kIdle) [[unlikely]] {
       const bool is_query = message->type == frontend::kQuery;
       if (Status status = co_await AcquireRoleTicket(); !status.IsOk()) {
@@ -383,7 +389,8 @@ void Session::SendReadyForQuery() {
   state_.EndRequest();
   ReportVariableChanges(state_, GetOutput());
   const BlockState state = state_.block.GetState();
-  if (state == BlockState::kIdle) role_ticket_.reset();
+  // The next holder of the ticket could wait for an advisory lock, whose release needs the ticket.
+  if (state == BlockState::kIdle && state_.advisory_locks.empty()) role_ticket_.reset();
   if (listener_.GetUndeliveredSize() > 0 && state == BlockState::kIdle) {
     listener_.TakeNotifications(GetOutput(), ByteStream::kDrainThreshold);
     is_ready_for_query_postponed_ = listener_.GetUndeliveredSize() > 0;

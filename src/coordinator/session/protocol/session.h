@@ -127,7 +127,8 @@ class Session final : private NotificationHub::Listener::Handler {
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;
-  // With snapshard.max_concurrent_transactions, from a first statement to the next idle state.
+  // With snapshard.max_concurrent_transactions, from a first message until the session is idle
+  // and has no advisory lock.
   std::optional<RoleQueues::Ticket> role_ticket_;
   NotificationHub::Listener listener_{state_.host.GetNotificationHub(), state_.identity.process_id,
                                       *this};

@@ -9,6 +9,7 @@
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
+#include "coordinator/session/state/memory_limit.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/change_conflicts.h"
 #include "sql/catalog/grants.h"
@@ -528,7 +529,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                        options.is_explained_only || options.collects_statistics)) {
     CO_ASSIGN_OR_RETURN(variant, co_await ChoosePlanVariant(session, prepared, options.parameters));
   }
-  if (plan.has_audited_access && !options.is_explained_only) [[unlikely]] {
+  if (plan.may_have_audited_access && !options.is_explained_only) [[unlikely]] {
     AuditTableAccesses(session, *prepared.statement, *GetPlanningCatalog(session, prepared),
                        sql::GetTableAccesses(*plan.plan));
   }
@@ -545,6 +546,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
 
   Transaction& transaction = session.block.GetTransaction();
   ConfigureLockWaits(session);
+  if (HasMemoryLimit(session)) [[unlikely]]
+    CO_RETURN_IF_ERROR(co_await ApplyMemoryLimit(session));
   // A view or a function such as to_regclass() reads the catalog without any table.
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();

@@ -201,8 +201,25 @@ class ChangeStream {
     };
     CO_ASSIGN_OR_RETURN(std::string messages,
                         co_await session_.host.GetDecodingThread().Run(std::move(decode)));
+    if (const auto ids = decoder_->GetWriter().TakeDescribedIds(); !ids.empty()) {
+      for (const ObjectId id : ids) is_audited_by_table_.try_emplace(id, false);
+      CO_ASSIGN_OR_RETURN(const auto catalog, co_await LoadLatestCatalog());
+      AuditSentTables(*catalog);
+    }
     co_await outputs_.SendValue({std::move(messages), decoder_->IsInCommit() ? 0 : end_lsn});
     co_return Status();
+  }
+
+  Task<CatalogCache::CatalogResult> LoadLatestCatalog() const {
+    SessionHost& host = session_.host;
+    co_return co_await host.GetCatalogCache().LoadCatalog(
+        host.GetTransactionService().GetCachedCatalog());
+  }
+
+  // A table can join a publication, or be chosen for the audit log, while the stream runs.
+  void AuditSentTables(const sql::Catalog& catalog) {
+    for (auto& [id, is_audited] : is_audited_by_table_)
+      is_audited = is_audited || AuditStreamedTable(session_, catalog, id);
   }
 
   Task<Status> SendOutput() {
@@ -319,8 +336,8 @@ class ChangeStream {
         co_return error;
       }
       if (silence >= interval) SendKeepalive(/*requests_reply=*/true);
-      CO_ASSIGN_OR_RETURN(const auto catalog, co_await host.GetCatalogCache().LoadCatalog(
-                                                  host.GetTransactionService().GetCachedCatalog()));
+      CO_ASSIGN_OR_RETURN(const auto catalog, co_await LoadLatestCatalog());
+      AuditSentTables(*catalog);
       CO_RETURN_IF_ERROR(CheckCanReplicate(session_, *catalog));
       CO_RETURN_IF_ERROR(ResolvePublications(*catalog, publication_names_).GetStatus());
     }
@@ -335,6 +352,7 @@ class ChangeStream {
   const std::shared_ptr<ChangeDecoder> decoder_;  // A running job can outlive the stream.
   BoundedChannel<std::shared_ptr<const CommitBatch>> batches_{loop_};
   BoundedChannel<Output> outputs_{loop_};
+  std::map<ObjectId, bool> is_audited_by_table_;  // Those whose changes it has decoded.
   Lsn read_lsn_;
   Lsn sent_lsn_;
   TimePoint last_feedback_time_ = loop_.GetTime();
@@ -348,10 +366,6 @@ class ChangeStream {
 Task<Status> StreamChanges(SessionState& session, const sql::Catalog& catalog,
                            changelog::OwnedSlot& slot, const ReplicationCommand& command) {
   CO_ASSIGN_OR_RETURN(const StreamOptions options, ParseStreamOptions(command, catalog));
-  for (const auto* table : catalog.List<sql::TableDefinition>()) {
-    if (FindStreamRoute(options.filter, catalog, *table).target != nullptr)
-      AuditStreamedTable(session, catalog, table->id);
-  }
   session.StopStatementTimeout();
   ChangeStream stream(session, slot, options,
                       std::max(command.start_lsn, slot.GetSlot().confirmed.lsn));

@@ -105,6 +105,7 @@ void PgoutputWriter::WriteType(const sql::Catalog& catalog, const sql::ColumnDef
 
 void PgoutputWriter::WriteRelation(const sql::TableDefinition& table) {
   if (std::exchange(described_tables_[table.id], &table) == &table) return;
+  described_ids_.push_back(table.id);
   const auto former = former_catalogs_.find(&table);
   const sql::Catalog& catalog = former == former_catalogs_.end() ? *catalog_ : *former->second;
   for (const sql::ColumnDefinition& column : table.columns) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "pgwire/frontend_messages.h"
 #include "sql/catalog/catalog.h"
@@ -39,6 +40,8 @@ class PgoutputWriter {
   void WriteTruncate(std::span<const sql::TableDefinition* const> tables);
 
   std::string TakeOutput() { return std::exchange(output_, {}); }
+  // The tables of the Relation messages since the last call.
+  std::vector<ObjectId> TakeDescribedIds() { return std::exchange(described_ids_, {}); }
 
  private:
   class DataMessage;
@@ -60,6 +63,7 @@ class PgoutputWriter {
   const change_log_protocol::CommitEntry* commit_ = nullptr;
   uint64_t change_count_ = 0;  // Of the transaction.
   std::string output_;
+  std::vector<ObjectId> described_ids_;
 };
 
 }  // namespace snapshard

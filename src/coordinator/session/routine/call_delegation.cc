@@ -2,6 +2,7 @@
 
 #include "common/metrics.h"
 #include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/state/memory_limit.h"
 #include "sql/functions/ascii_variants.h"
 #include "txn/call_access.h"
 #include "txn/standby_marker.h"
@@ -52,7 +53,7 @@ std::shared_ptr<CallProfile> FindCallProfile(SessionState& session, CompiledRout
       !block.IsReadCommitted() || !block.IsOneShot() || block.HasSavepoints() ||
       definition.id == sql::kInlineRoutineId || definition.IsTrigger() ||
       definition.volatility != sql::Volatility::kVolatile ||
-      !session.variables.GetValues().delegates_calls ||
+      !session.variables.GetValues().delegates_calls || HasMemoryLimit(session) ||
       GetActiveClusterVersion() < kDelegatedCallVersion ||
       caller->GetReadView().catalog != block.GetCatalog() ||
       block.GetCatalog()->HasUncommittedChange() || block.GetCatalog()->HasTemporaryObjects() ||

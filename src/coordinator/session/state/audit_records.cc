@@ -72,7 +72,15 @@ AuditEvent ClassifyDdl(const ast::Ddl* ddl) {
 
 void WriteAccessRecords(SessionState& session, std::string_view text, const sql::Catalog& catalog,
                         const TableAccessSet& accesses) {
-  for (const auto& [table, is_write] : sql::ListAuditedAccesses(catalog, accesses)) {
+  std::shared_ptr<const sql::Catalog> committed;
+  if (catalog.HasUncommittedChange() && !accesses.GetAccesses().empty()) {
+    TransactionBlock& block = session.block;
+    // The transaction has already decoded this image.
+    auto result = block.GetCatalogCache().ComputeCatalog(*block.GetTransaction().GetCatalog());
+    if (result.IsOk()) committed = *std::move(result);
+  }
+  for (const auto& [table, is_write] :
+       sql::ListAuditedAccesses(catalog, accesses, committed.get())) {
     const AuditEvent event = is_write ? AuditEvent::kWrite : AuditEvent::kRead;
     if (!IsEnabled(session, event)) continue;
     WriteStatementRecord(session, event, text,
@@ -113,10 +121,13 @@ void AuditTableAccesses(SessionState& session, const ParsedStatement& statement,
   WriteAccessRecords(session, GetOwnText(statement), catalog, accesses);
 }
 
-void AuditStreamedTable(SessionState& session, const sql::Catalog& catalog, ObjectId table_id) {
+bool AuditStreamedTable(SessionState& session, const sql::Catalog& catalog, ObjectId table_id) {
   TableAccessSet accesses;
   accesses.Add({table_id, TableAccess::kRead});
+  if (!IsEnabled(session, AuditEvent::kRead) || sql::ListAuditedAccesses(catalog, accesses).empty())
+    return false;
   WriteAccessRecords(session, "START_REPLICATION", catalog, accesses);
+  return true;
 }
 
 void AuditDenial(SessionState& session, const Error& error) {

@@ -15,8 +15,8 @@ void AuditDdl(SessionState& session, const ParsedStatement& statement, std::stri
 // Precedes the execution of a plan of `statement` with these `accesses`.
 void AuditTableAccesses(SessionState& session, const ParsedStatement& statement,
                         const sql::Catalog& catalog, const TableAccessSet& accesses);
-// A change feed starts to send the rows of `table_id`.
-void AuditStreamedTable(SessionState& session, const sql::Catalog& catalog, ObjectId table_id);
+// A change feed sends rows of `table_id`. Returns whether it has written a record.
+bool AuditStreamedTable(SessionState& session, const sql::Catalog& catalog, ObjectId table_id);
 // Has an effect only for 42501. `error` is about to reach the client or an exception handler.
 void AuditDenial(SessionState& session, const Error& error);
 

@@ -8,6 +8,7 @@
 #include "coordinator/session/state/audit_records.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/lock_releases.h"
+#include "coordinator/session/state/memory_limit.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/statement/batch_job.h"
@@ -358,6 +359,7 @@ class UtilityRunner {
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     CO_RETURN_IF_ERROR(co_await CheckDdlPrivileges(session_, statement));
+    if (HasMemoryLimit(session_)) CO_RETURN_IF_ERROR(co_await ApplyMemoryLimit(session_));
     block_.RecordDdl();
     RecordBindVisibility(session_);
     CO_RETURN_IF_ERROR(co_await PrepareDatabaseChange(session_, statement, position_));
@@ -614,7 +616,8 @@ class UtilityRunner {
   }
 
   Task<Status> RunComputation(Task<Status> task) {
-    ComputationContext computations(session_.host.GetLoop());
+    ComputationContext computations(session_.host.GetLoop(),
+                                    session_.variables.GetValues().max_query_memory_bytes);
     co_return co_await session_.interrupter.RunInterruptibly(computations.Run(std::move(task)));
   }
 

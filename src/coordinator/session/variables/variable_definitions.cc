@@ -273,12 +273,14 @@ Result<std::string> ParseReplicationRole(const Definition& definition, std::stri
   return MakeInvalidValueError(definition, text);
 }
 
-Result<std::string> ParseMaxWorkMemory(const Definition& definition, std::string_view text,
-                                       VariableValues& values) {
-  values.max_work_memory_bytes = 0;
+Result<std::string> ParseMaxQueryMemory(const Definition& definition, std::string_view text,
+                                        VariableValues& values) {
+  constexpr int64_t kMinKilobytes = 64 << 10;  // The merge of a spilled sort takes up to 16 MiB.
+  values.max_query_memory_bytes = 0;
   if (text == "0") return std::string(text);
-  ASSIGN_OR_RETURN(const int64_t kilobytes, ParseQuantity(definition, text, kMemoryUnits, 64));
-  values.max_work_memory_bytes = kilobytes * 1024;
+  ASSIGN_OR_RETURN(const int64_t kilobytes,
+                   ParseQuantity(definition, text, kMemoryUnits, kMinKilobytes));
+  values.max_query_memory_bytes = kilobytes * 1024;
   return FormatQuantity(kilobytes, kMemoryUnits);
 }
 
@@ -325,8 +327,8 @@ constexpr Definition kDefinitions[] = {
     {"snapshard.delegate_calls", "on", ParseDelegateCalls},
     {"snapshard.legacy_letter_case", "off", ParseBoolean},
     {"snapshard.max_concurrent_transactions", "0", ParseMaxConcurrentTransactions},
+    {"snapshard.max_query_memory", "0", ParseMaxQueryMemory},
     {"snapshard.max_statement_time", "0", ParseDuration<&VariableValues::max_statement_time>},
-    {"snapshard.max_work_mem", "0", ParseMaxWorkMemory},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
     {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},
     {"work_mem", "64MB", ParseWorkMemory},

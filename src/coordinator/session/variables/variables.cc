@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
+#include "common/limited_computation.h"
 #include "common/query_memory.h"
 #include "sql/functions/missing_names.h"
 #include "sql/types/value_io.h"
@@ -49,7 +49,8 @@ void ApplyRoleLimits(const VariableDefinition& changed, VariableValues& values) 
     if (limit != Quantity() && (value == Quantity() || value > limit)) value = limit;
   };
   apply_limit(values.statement_timeout, values.max_statement_time);
-  apply_limit(values.work_memory_bytes, values.max_work_memory_bytes);
+  apply_limit(values.work_memory_bytes, static_cast<size_t>(values.max_query_memory_bytes /
+                                                            LimitedComputation::kSpillDivisor));
 }
 
 bool IsSuperuser(const VariableValues& values) { return *values.GetText("is_superuser") == "on"; }

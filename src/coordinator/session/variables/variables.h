@@ -61,9 +61,9 @@ struct VariableValues {
   std::chrono::milliseconds wal_sender_timeout{};
   std::chrono::milliseconds slow_statement_duration{};  // Negative if disabled.
   size_t work_memory_bytes = 0;
-  // The limits of a role, or 0. `statement_timeout` and `work_memory_bytes` never exceed them.
+  // The limits of a role, or 0. They also bound `statement_timeout` and `work_memory_bytes`.
   std::chrono::milliseconds max_statement_time{};
-  size_t max_work_memory_bytes = 0;
+  int64_t max_query_memory_bytes = 0;
   uint32_t max_concurrent_transaction_count = 0;
   uint32_t min_parallel_row_count = 0;
   pgwire::Severity min_notice_severity = pgwire::Severity::kNotice;
