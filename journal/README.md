@@ -45,6 +45,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [An independent review of that layer](transaction-layer-review.md)
 - [Reservable columns](reservable-columns.md)
 - [Delegated calls](delegated-calls.md)
+- [Loops of writes at READ COMMITTED](one-shot-loops.md)
+- [An exported snapshot keeps its catalog](exported-catalog.md)
 
 ## Replication and storage
 
@@ -82,6 +84,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Replacing a dead host without an operator](host-agents.md)
 - [Which archived entries a restored step may rely on](confirmed-entries.md)
 - [What the archive assumed of its store, and incremental base backups](object-store-assumptions.md)
+- [Recovering a group after the loss of its majority](group-recovery.md)
+- [A standby follows a resize of its source](standby-resize.md)
 
 ## SQL
 
@@ -151,6 +155,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Placement and scale on separate machines](separate-machines-0.6.md)
 - [Failures that leave a node half working](partial-failures.md)
 - [Defaults that only a note covered](unsafe-defaults.md)
+- [An audit log, access controls and encrypted backups](access-control.md)
 
 ## Testing and measurement
 
