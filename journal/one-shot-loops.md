@@ -31,3 +31,23 @@ B alone gains nothing there, because nearly every payout then fails on a lock in
 
 B starts at the fifth statement in a row that has needed no snapshot, so a loop whose writes often miss their rows rarely reaches it. If one does, the call runs twice, and its second attempt is the old way.
 A transaction that may have an increment lock stays interactive, because its claims would mix with those of a trial.
+
+## Against PostgreSQL
+
+At b20227ef, on a virtual machine with 32 cores that ran nothing else, with TLS. Each figure is one run of 3 s, or 6 s for `payments`, at the best of the client counts that were tried. Its CPUs waited 10 to 25 s in all for the host in each series, so these are rough.
+
+| Workload | Snapshard, per second | PostgreSQL with two standbys | Ratio | Server CPU, ms: Snapshard; PostgreSQL |
+|---|---|---|---|---|
+| `cards` | 5,517 and 8,036 (256 clients) | 4,674 and 4,942 (64) | 1.18 and 1.63 | 2.07 and 1.56; 2.79 and 2.70 |
+| `marketplace` | 2,914 and 3,662 (256) | 2,988 (32) and 2,698 (64; 32 not run) | 0.98 and 1.36 | 3.03 and 2.53; 1.50 and 1.92 |
+| pgbench, scale 100 | 12,395 (256) | 10,944 (64) | 1.13 | 1.22; 1.19 |
+| sysbench `oltp_read_write` | 3,743 (256) | 6,178 (64) | 0.61 | 3.37; 2.95 |
+| `payments` | 30,138 (1,024) | 27,095 (128) | 1.11 | 0.49; 0.66 |
+
+With 64 clients, `cards` has 0.70 of PostgreSQL's rate, pgbench 0.54 and sysbench 0.40. One client's `COMMIT` takes 2.0 ms against 0.9, and a statement 0.3 to 0.55 ms against 0.2, so Snapshard needs more clients for the same rate.
+
+What stands in the way:
+
+- **sysbench** sends each of its four range queries to all groups, since rows are distributed by a hash. That is 16 of a transaction's 30 or so requests.
+- **`payments`** is bound by CPU time, of which the coordinators take 51% and the data primaries 34%. In their profiles, no function of Snapshard has over 2% of the samples.
+- Still not built: an update by a global index beside its snapshot, and `ON CONFLICT` beside its foreign key checks. Each would save one round trip, and no request.
