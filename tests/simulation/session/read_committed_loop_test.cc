@@ -58,7 +58,7 @@ class ReadCommittedLoopTest : public ContentionFixture {
     return client_->RunQuery(fmt::format("SELECT balance FROM accounts WHERE id = {}", account_id));
   }
 
-  const std::string call_ = fmt::format("{}; SELECT run(); COMMIT", kBegin);
+  std::string call_ = fmt::format("{}; SELECT run(); COMMIT", kBegin);
 };
 
 TEST_F(ReadCommittedLoopTest, CommitsOverlapBesideUnnestAndSequences) {
@@ -107,6 +107,23 @@ TEST_F(ReadCommittedLoopTest, LaterQuerySeesAnAwaitedHolder) {
                              FormatLoop(10)));
   EXPECT_EQ(CallBehindHolder(1, "INSERT INTO entries DEFAULT VALUES; COMMIT"),
             "BEGIN;1;SELECT 1;COMMIT;Z;");
+}
+
+TEST_F(ReadCommittedLoopTest, StableFunctionKeepsTheSnapshotOfItsCallingStatement) {
+  DefineFunction(FormatLoop(10));
+  RunSuccessfully(*client_,
+                  "CREATE FUNCTION count_entries() RETURNS bigint STABLE LANGUAGE plpgsql "
+                  "AS $$ BEGIN RETURN (SELECT count(*) FROM entries); END $$;"
+                  "CREATE FUNCTION count_new_entries() RETURNS bigint STABLE LANGUAGE plpgsql "
+                  "AS $$ DECLARE initial_count bigint := (SELECT count(*) FROM entries); BEGIN "
+                  "PERFORM run(); RETURN (SELECT count(*) FROM entries) - initial_count; END $$");
+  for (const std::string_view difference :
+       {"-count_entries() + 0 * run() + count_entries()", "count_new_entries()"}) {
+    SCOPED_TRACE(difference);
+    call_ = fmt::format("{}; SELECT {}; COMMIT", kBegin, difference);
+    EXPECT_EQ(CallBehindHolder(1, "INSERT INTO entries DEFAULT VALUES; COMMIT"),
+              "BEGIN;0;SELECT 1;COMMIT;Z;");
+  }
 }
 
 TEST_F(ReadCommittedLoopTest, CallSurvivesDdlAndMissingRowsWhetherOrNotItCanBeRetried) {

@@ -275,9 +275,12 @@ std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedSt
   // Such a statement may be undone, so it cannot prepare, and its cursor may outlast it.
   const bool uses_statement_snapshot = session.block.UsesStatementSnapshots();
   std::shared_ptr<const RetainedSnapshot> retained_snapshot = options.provisional_snapshot;
-  if (uses_statement_snapshot && !plan.acquires_locks && retained_snapshot == nullptr)
-    retained_snapshot =
-        options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
+  if (options.read_view != nullptr) {
+    // It also applies if a volatile routine has made the transaction one-shot again since.
+    retained_snapshot = options.read_view->snapshot;
+  } else if (uses_statement_snapshot && !plan.acquires_locks && retained_snapshot == nullptr) {
+    retained_snapshot = transaction.RetainSnapshot();
+  }
   return sql::Execution::Start(
       variant != nullptr ? variant : plan.plan,
       {.transaction = transaction,
