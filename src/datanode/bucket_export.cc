@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "datanode/switch_readiness.h"
@@ -79,9 +80,17 @@ bool BucketExport::HasUnexportedCommits() const {
          cursor_->commit_index;
 }
 
+bool BucketExport::HasLostExportedEntries() const {
+  return cursor_->state == State::kCopying && cursor_->source_term != 0 &&
+         cursor_->source_term <= context_.term &&
+         !context_.log.MayContainEntry(cursor_->source_index, cursor_->source_term);
+}
+
 bool BucketExport::IsBatchDue() const {
   // A deposed primary would replace rows by older versions.
-  if (context_.state.GetAppliedIndex() < cursor_->source_index) return false;
+  if (context_.state.GetAppliedIndex() < cursor_->source_index ||
+      context_.term < cursor_->source_term)
+    return false;
   return HasUnexportedCommits() || (cursor_->HasUnscannedKeys() ? MayScan() : !is_current_);
 }
 
@@ -96,6 +105,12 @@ Task<> BucketExport::Run() {
     if (!cursor_ || cursor_->state == State::kInvalid) {
       co_await Sleep(context_.environment.loop, kPollInterval);
       if (!is_reply_pending_) SendRecord({}, {});
+      continue;
+    }
+    if (HasLostExportedEntries()) {
+      LogWarning("the copy to group {} restarts, because the log lacks index {} of term {}",
+                 target_, cursor_->source_index, cursor_->source_term);
+      SendRecord({.sequence = cursor_->sequence + 1, .state = State::kInvalid}, {});
       continue;
     }
     if (cursor_->state == State::kComplete || !IsBatchDue()) {
@@ -117,8 +132,9 @@ Task<> BucketExport::Run() {
   }
 }
 
-std::shared_ptr<ExportBatch> BucketExport::CreateBatch(const ImportCursor& previous) const {
-  return std::make_shared<ExportBatch>(context_.state, previous, buckets_,
+std::shared_ptr<ExportBatch> BucketExport::CreateBatch(ImportCursor previous) const {
+  if (GetActiveClusterVersion() >= 6) previous.source_term = context_.term;
+  return std::make_shared<ExportBatch>(context_.state, std::move(previous), buckets_,
                                        context_.transactions.GetOptions().export_batch_size,
                                        context_.GetMaxSliceRowCount());
 }

@@ -25,11 +25,13 @@ class BucketExport final : private PrimaryLinkHandler {
   Task<> Run();
   // Whether the target lacks an applied commit or the seal.
   bool HasUnexportedCommits() const;
+  // Whether the target's cursor names an entry that the group has lost with two of its members.
+  bool HasLostExportedEntries() const;
   bool IsBatchDue() const;
   bool MayScan() const;
   // Whether the work that remains after the target's last reply would prolong the switch.
   bool HasLargeBacklog() const;
-  std::shared_ptr<ExportBatch> CreateBatch(const ImportCursor& previous) const;
+  std::shared_ptr<ExportBatch> CreateBatch(ImportCursor previous) const;
   // Whether `batch`, which follows `previous`, should get a slice.
   bool IsSliceDue(const ImportCursor& previous, const ExportBatch& batch) const;
   // Returns false if the batch must be discarded.

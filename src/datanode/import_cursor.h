@@ -34,9 +34,10 @@ struct ImportCursor {
   // The target has this many of the HeldSpills of the next log entry with a commit. They precede
   // that entry's segments.
   uint64_t spill_count = 0;
+  Term source_term = 0;  // Of the entry at `source_index`. It is 0 before cluster version 6.
   SNAPSHARD_FIELDS(sequence, state, commit_index, segment_count, source_index, scan_range.begin,
                    scan_range.end, next_scan_range.begin, next_scan_range.end, row_count)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(spill_count))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(spill_count), AddedIn<6>(source_term))
 };
 
 // A request, and the record that the target logs for it. It has no effect unless its cursor is the

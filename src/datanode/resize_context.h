@@ -63,6 +63,7 @@ class ResizeContext {
   NodeEnvironment& environment;
   const GroupState& state;
   const ReplicatedLog& log;
+  const Term term = log.GetEpoch().term;
   LogWriter& log_writer;
   TransactionTable& transactions;
   // Notified when the ResizeState or the store changes, on each reply, and periodically.
