@@ -5,6 +5,7 @@
 
 #include "archive/log_reader.h"
 #include "archive/member_restore.h"
+#include "common/logging.h"
 #include "datanode/group_state.h"
 #include "replication/log_store.h"
 
@@ -30,6 +31,11 @@ Result<OpenedMember> OpenMember(NodeEnvironment& environment, const ReplicationO
               durable_index, state->GetRequiredIndex(), environment.loop.GenerateRandom() | 1));
   return OpenedMember{std::move(opened), durable_index,
                       std::max(durable_index, state->GetRequiredIndex())};
+}
+
+Status VerifyStore(NodeEnvironment& environment, KeyValueStoreFactory& open_store) {
+  ASSIGN_OR_RETURN(const auto store, open_store(environment.data_directory / "store"));
+  return store->VerifyChecksums();
 }
 
 // A later term proves nothing: the survivor may have been elected with two empty members.
@@ -156,8 +162,14 @@ Result<GroupRecoveryPlan> PlanGroupRecovery(NodeEnvironment& environment,
                                             KeyValueStoreFactory& open_store,
                                             const GroupArchive* archive,
                                             const LogRequirement& requirement) {
+  const Status store_status = VerifyStore(environment, open_store);
+  if (!store_status.HasCode(sql_state::kDataCorrupted)) RETURN_IF_ERROR(store_status);
   ASSIGN_OR_RETURN(const OpenedMember member, OpenMember(environment, options, open_store));
-  if (!member.opened.recovered.lost_position) {
+  const replication::RecoveredLog& recovered = member.opened.recovered;
+  // The new members must copy the store, unless the log starts at index 1.
+  if (!store_status.IsOk() && recovered.log.GetBase().index > 0) {
+    LogWarning("the store is damaged: {}", store_status.ToString());
+  } else if (!recovered.lost_position) {
     ASSIGN_OR_RETURN(const auto plan, PlanFromMember(member, archive, requirement));
     if (plan) return *plan;
   }

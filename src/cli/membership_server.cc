@@ -69,12 +69,14 @@ void MembershipServer::ReplaceMember() {
   Propose({ExtractMembership(config), logged_.host_states});
 }
 
-// A removed group keeps its route, which says nothing about a later group of that number.
+// A removed group keeps its route, which says nothing about a later group of that number. A
+// founding member has the group's incarnation as its generation.
 bool MembershipServer::HasGroupFormed(NodeId member) const {
   const manager::ManagerState& state = manager_.GetState();
   const auto& layout = state.GetLayout();
   const GroupId active_count = layout ? layout->GetActiveGroupCount() : environment_.group_count;
-  return planner_->HasPrimary(member) ||
+  const cluster::NodeConfig& node = config_.nodes.at(member);
+  return planner_->HasPrimary(member) || node.generation > node.group_incarnation ||
          (member.group < active_count && state.FindRoute(member.group));
 }
 

@@ -119,8 +119,15 @@ Result<LogRequirement> FetchLogRequirement(const ClusterOptions& options, const 
 Result<cluster::DataDirectory> StopAndLockMember(const Config& config, NodeId member) {
   if (const Status status = StopNodes(config, {member}, SIGTERM); !status.IsOk())
     fmt::print(stderr, "Warning: {}\n", status.GetError().message);
+  // The command may run on another machine, whose listen_host accepts any address.
+  RETURN_IF_ERROR(CheckIsDown(config, member));
   RETURN_IF_ERROR(CheckPorts(config, {member}));
-  return cluster::DataDirectory::Open(config, member);
+  ASSIGN_OR_RETURN(cluster::DataDirectory directory, cluster::DataDirectory::Open(config, member));
+  if (directory.IsNew()) {
+    fmt::print(stderr, "Warning: {} has no files on this machine, which must be its host {}\n",
+               member.GetName(), config.nodes.at(member).host);
+  }
+  return directory;
 }
 
 void PrintPlan(NodeId survivor, const GroupRecoveryPlan& plan) {
@@ -130,6 +137,8 @@ void PrintPlan(NodeId survivor, const GroupRecoveryPlan& plan) {
                                  : fmt::format("{} keeps its files", survivor.GetName());
   fmt::print("{}, and the archive adds {} log entries. No commit is lost.\n", source,
              plan.last_index - plan.start.index);
+  if (plan.base_backup)
+    fmt::print("A replication slot that still needs the log before that base backup is lost.\n");
 }
 
 // `new_config` has the successors of the two other members.
@@ -156,7 +165,7 @@ Status RebuildSurvivor(const ClusterOptions& options, const Config& config,
   if (!plan.has_committed_writes) {
     return ReportLoss(
         config, store,
-        fmt::format("no copy of the log of group {} has its committed writes up to "
+        fmt::format("no intact copy of group {} has its committed writes up to "
                     "index {} of term {}",
                     survivor.group, requirement.committed_index, requirement.committed_term));
   }
@@ -201,15 +210,21 @@ Status RecoverGroup(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config new_config, ReplaceLostMembers(options, config, lost_members));
   const bool was_running = FindNodeProcess(config, survivor).has_value();
   Status status = RebuildSurvivor(options, config, new_config, survivor, store.get());
-  if (HasSavedMembership(config)) return status;
+  const bool has_agents = HasSavedMembership(config);
   if (!status.IsOk()) {
-    if (was_running) std::ignore = StartNodes(config, {survivor});
+    if (was_running && !has_agents) std::ignore = StartNodes(config, {survivor});
     return status;
   }
-  RETURN_IF_ERROR(StartNodes(new_config, {survivor}));
+  if (!has_agents) RETURN_IF_ERROR(StartNodes(new_config, {survivor}));
   for (const NodeId member : lost_members) {
-    fmt::print("Run `snapshard cluster start {}` on {}, with an empty data directory.\n",
-               member.GetName(), new_config.nodes.at(member).host);
+    const std::string& host = new_config.nodes.at(member).host;
+    if (!has_agents) {
+      fmt::print("Run `snapshard cluster start {}` on {}, with an empty data directory.\n",
+                 member.GetName(), host);
+    } else if (host == config.nodes.at(member).host) {
+      // Its agent removes that directory only once both other members are current.
+      fmt::print("If {} still has the data directory of {}, remove it.\n", host, member.GetName());
+    }
   }
   return {};
 }

@@ -9,8 +9,9 @@ import subprocess
 import psycopg
 import pytest
 
+from support.agent_cluster import run_agent_cluster
 from support.archive import Archive, enable_archive, read_transaction_id, read_transfer_ids
-from support.cluster import BINARY, reserve_cluster, wait_until
+from support.cluster import BINARY, Cluster, reserve_cluster, run_cluster, wait_until
 from support.wallet import create_accounts
 
 HOST_ARGUMENTS = ["--hosts", "127.0.0.1,127.0.0.1"]
@@ -93,6 +94,86 @@ def test_a_base_backup_replaces_a_group_that_has_lost_all_members(cluster, archi
     check_recovery(cluster, archive, {1, 2}, tmp_path)
 
 
+def test_a_base_backup_replaces_a_store_with_a_damaged_block(cluster, archive, tmp_path):
+    def fill_log():
+        connection.execute("INSERT INTO blobs SELECT (SELECT string_agg(md5(id || ' ' || part), '')"
+                           " FROM generate_series(1, 30) part) FROM generate_series(1, 500) id")
+        return not (directory / "log/000000000001.segment").exists()
+
+    directory = cluster.directory / "data" / SURVIVOR
+    cluster.config_file.write_text(
+        re.sub(r"(?m)^store_flush_mb.*", "store_flush_mb = 1", cluster.config_file.read_text()))
+    cluster.run("stop", SURVIVOR)
+    cluster.run("start", SURVIVOR)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE blobs (body text)")
+    wait_until(fill_log)
+    commit_transfer(cluster, 1)
+    archive.wait_until_archived()
+    cluster.wait_until_recovered()
+    cluster.run("stop", SURVIVOR)
+    destroy_members(cluster, LOST_MEMBERS)
+    path = max(directory.glob("store/current/*.sst"), key=lambda path: path.stat().st_size)
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+    assert "Base backup" in cluster.run("recover-group", SURVIVOR, *HOST_ARGUMENTS, "--yes").stdout
+    check_recovery(cluster, archive, {1}, tmp_path)
+
+
+def test_it_refuses_a_survivor_that_runs_on_another_machine(tmp_path):
+    with run_cluster(tmp_path / "source", coordinators=1) as cluster:
+        cluster.kill(*LOST_MEMBERS)
+        other = Cluster(tmp_path / "other", cluster.first_port)
+        shutil.copytree(cluster.directory, other.directory, ignore=shutil.ignore_patterns("data"))
+        text = re.sub(r"(?m)^listen_host.*\n", "", other.config_file.read_text())
+        other.config_file.write_text('listen_host = "127.0.0.2"\n' + text)
+        result = other.run("recover-group", SURVIVOR, *HOST_ARGUMENTS, "--yes", check=False)
+        assert f"{SURVIVOR} is running" in result.stderr
+
+
+def test_a_resize_copies_the_commits_at_indexes_that_its_source_has_lost(tmp_path):
+    def log_aborted_loads(load_count):
+        for _ in range(load_count):
+            with connection.transaction(force_rollback=True):
+                connection.execute("INSERT INTO blobs SELECT id, repeat('x', 1000)"
+                                   " FROM generate_series(1, 12000) id")
+
+    def wait_for_batch():
+        def read_row_count():
+            match = re.search(r"copied (\d+)", cluster.run("resize").stdout)
+            return int(match[1]) if match else 0
+        row_count = read_row_count()
+        wait_until(lambda: read_row_count() > row_count)
+
+    with run_cluster(tmp_path, groups=1, coordinators=1) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE items (id int PRIMARY KEY, amount int)")
+        connection.execute("CREATE TABLE blobs (id int PRIMARY KEY, body text)")
+        connection.execute("INSERT INTO items SELECT id, 0 FROM generate_series(1, 100000) id")
+        with subprocess.Popen([BINARY, "cluster", "add-group", "--dir", cluster.directory,
+                               "--max-rows-per-second", "100"]) as command:
+            try:
+                wait_for_batch()
+            finally:
+                command.kill()
+        cluster.wait_until_recovered()
+        cluster.run("switchover", "data-0-2")  # So it has every commit.
+        cluster.run("stop", "data-0-2")
+        log_aborted_loads(4)
+        for _ in range(2):
+            wait_for_batch()
+        destroy_members(cluster, ["data-0-0", "data-0-1"])
+        cluster.run("recover-group", "data-0-2", *HOST_ARGUMENTS, "--yes")
+        cluster.run("up")
+        connection.execute("UPDATE items SET amount = 1 WHERE id <= 1000")
+        log_aborted_loads(6)
+        cluster.run("resize", "--groups", 2, "--max-rows-per-second", 1_000_000)
+        assert connection.execute("SELECT count(*), sum(amount) FROM items").fetchone() == (
+            100_000, 1000)
+        cluster.run("verify")
+
+
 def test_it_repairs_a_group_that_has_elected_the_lagging_survivor(cluster, archive, tmp_path):
     cluster.run("stop", SURVIVOR)
     commit_transfer(cluster, 1)
@@ -139,3 +220,28 @@ def test_it_names_the_commits_that_no_copy_has(cluster, archive, tmp_path, group
                          re.search(r"--time (\S+)", result.stdout)[1]) as restored:
         assert read_transfer_ids(restored) == {1}
         assert read_transaction_id(restored.connect()) > max(lost_ids)
+
+
+def test_agents_start_the_successors_in_a_group_without_buckets(tmp_path):
+    hosts = ["127.0.0.21", "127.0.0.22", "127.0.0.23"]
+    with run_agent_cluster(tmp_path, hosts, "127.0.0.24") as agents:
+        *member_hosts, sql_host = agents.hosts
+        sql_host.run("add-group", "--hosts", ",".join(hosts))
+        for host in member_hosts:
+            wait_until(lambda host=host: len(host.list_members()) == 3)
+            host.run("prepare", "--host", host.address, "--first-group", 1)
+        sql_host.wait_until_recovered()
+        hosts_by_member = {host.list_members()[-1]: host for host in member_hosts}
+        lost_hosts = [hosts_by_member[name] for name in LOST_MEMBERS]
+        for name, host in zip(LOST_MEMBERS, lost_hosts, strict=True):
+            host.agent.kill()
+            host.agent.wait()
+            host.kill(name)
+        survivor_host = hosts_by_member[SURVIVOR]
+        output = survivor_host.run("recover-group", SURVIVOR, "--yes", "--hosts",
+                                   ",".join(host.address for host in lost_hosts)).stdout
+        for name, host in zip(LOST_MEMBERS, lost_hosts, strict=True):
+            assert f"If {host.address} still has the data directory of {name}, remove it" in output
+            shutil.rmtree(host.directory / "data" / name)
+            host.start_agent()
+        survivor_host.wait_until_recovered()
