@@ -358,3 +358,8 @@ No rule within the group can help: B and the old A have exactly the states of an
 
 The managers' own case stays a known issue. It needs a command, because the managers cannot replace one of their two voters. The simulation now gives a member the generations only while a replaced machine of its group runs
 with two voters in its log, which is the agent's rule. In all other cases the peers must tell it, as at 0.5.0.
+
+A second review, model-run and by reading, agrees that the first change hid a loss, and that no rule within the group can prevent it. The present exception is narrower, and still weaker than at 0.5.0, in two ways:
+
+- `HasReplacedVoterOfTwo()` does not test the role, and the simulation has no agents. So it also gives the generations to a manager, which no agent does. Passing seeds say nothing about the known issue; only its script covers that.
+- The agent's rule is assumed there, and tested only on real processes: a data member does not start without a manager primary. It is off while the first manager that answers is at cluster version 5, as one on an image from before `raise-version` is. That case was not run.

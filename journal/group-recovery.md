@@ -31,6 +31,27 @@ A stop now uploads only up to the last term whose registration the group has log
 
 With agents and under transfers, the survivor was stopped for over 3 s, then one more member, and 0.8 s later the primary. In two runs the archive added 1,045 and 2,292 entries, writes resumed within 3 s of the command's end, and every acknowledged transfer was there.
 
+## An independent test
+
+Model-run, on real processes, by a tester that did not write the command.
+
+| Finding | Fix |
+|---|---|
+| **On the source of a resize, it lost 1,000 of 9,000 later acknowledged updates**, or the resize waited for ever. The survivor had every commit, but lacked entries of aborted bulk inserts. The target's cursor named an index beyond them, and the recovered log reused those indexes | The cursor has the term too, and the source restarts a copy whose entry it lacks |
+| With one damaged block in a table file, it printed that the survivor keeps its files. The new members could not copy the store, and the group had no primary | It verifies the store first |
+| On another machine, with a wildcard `listen_host`, it took an empty directory for the running survivor, and advised a restore | It checks that the survivor is down, and warns of an empty directory |
+| Agents did not start the successors in an added group that had no buckets yet | A successor is never a founding member, so it may start |
+| With agents, two successors on the lost members' own hosts waited for ever, because each old directory is removed only after the other successor is current | The command names the directories. Nothing deletes them, because they may be the last other copies |
+
+For the resize, padding the log was rejected: only the targets know the index, and a cursor can end within an entry. Cancelling the resize was rejected too, because it is impossible after the switch.
+A wrong guess was that an expiry could leave an idle group with only a base backup, which the command would overlook. An expiry keeps the last log object.
+
+These passed, under three clients' transfers and with an open bulk insert: a survivor that was current, ahead of the archive, on an old disk, no voter, or empty. Each time the totals, the acknowledged transfers, `cluster verify`, a standby cluster, a change feed,
+`archive check` and two restores were right. So were a SIGKILL at each rename and at every third flush and unlink, a damaged log or MANIFEST, the target of a resize, and the refusal at cluster version 5. When both lost members returned and elected a primary, that one stopped at once with F0000.
+Drains finished after kills of the source, the target, the target's agent, the drained host and the manager primary, and followed `activate-host`.
+
 ## Not done
+
+If the store is damaged, the survivor's log is not used either, so commits that only it has are reported as lost.
 
 The command is not in the random simulation: it runs on a stopped member's files, and what follows is the replacement of two members. It was not timed on a large store.
