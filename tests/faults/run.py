@@ -221,7 +221,8 @@ def main():
         record_history(options, testbed)
     finally:
         testbed.stop(testbed.nodes)
-        is_valid = check_history(options.output.glob("**/*.jsonl"))
+        history_paths = [*options.output.glob("*.jsonl"), *options.output.glob("history/*.jsonl")]
+        is_valid = check_history(history_paths)
     for image_file in testbed.directory.glob("*.img"):
         image_file.unlink()
     shutil.rmtree(testbed.directory / "data", ignore_errors=True)
