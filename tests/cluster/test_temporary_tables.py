@@ -158,3 +158,79 @@ def test_commit_actions_follow_pipelines(cluster, level):
         assert cursor.fetchall() == [(1,)]
         session.execute("INSERT INTO pending VALUES (%s)", [1])
     assert get_outcome(session, "TABLE pending") == []
+
+
+def test_default_privileges_cannot_name_the_temporary_schema(cluster):
+    """All sessions use one ID for that schema, so the grant would apply to their tables too."""
+    session, other = cluster.connect(0), cluster.connect(1)
+    session.execute("CREATE TEMP TABLE first ()")
+    for schema in ("pg_temp", "pg_temp_1"):
+        assert get_outcome(session, f"""ALTER DEFAULT PRIVILEGES IN SCHEMA {schema}
+                                        GRANT SELECT ON TABLES TO PUBLIC""") == "0A000"
+    other.execute("CREATE TEMP TABLE second ()")
+    assert get_outcome(other, "SELECT relacl FROM pg_class WHERE relname = 'second'") == [(None,)]
+
+
+@pytest.mark.parametrize("is_dropped_in_transaction", [False, True])
+def test_a_new_role_inherits_no_temporary_grant_of_a_dropped_one(cluster, connection,
+                                                                 is_dropped_in_transaction):
+    connection.execute("CREATE ROLE grantee; CREATE ROLE bystander")
+    session = cluster.connect(1)
+    session.execute("""BEGIN ISOLATION LEVEL READ COMMITTED;
+        CREATE TEMP TABLE granted AS SELECT 1 AS id; GRANT SELECT ON granted TO grantee, bystander;
+        CREATE TEMP TABLE partial AS SELECT 1 AS id; GRANT SELECT (id) ON partial TO grantee;
+        CREATE TEMP SEQUENCE numbers; GRANT USAGE ON SEQUENCE numbers TO grantee;
+        CREATE TEMP TABLE secured AS SELECT 1 AS id; GRANT SELECT ON secured TO PUBLIC;
+        ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY single ON secured TO grantee USING (true);
+        CREATE POLICY shared ON secured TO grantee, bystander USING (true)""")
+    if not is_dropped_in_transaction:
+        session.execute("COMMIT")
+    connection.execute("DROP ROLE grantee; CREATE ROLE grantee")
+    statements = ["TABLE granted", "TABLE partial", "SELECT nextval('numbers')", "TABLE secured"]
+    if is_dropped_in_transaction:
+        assert get_outcome(session, statements[0]) == "40001"
+    else:
+        session.execute("SET ROLE grantee")
+        assert [get_outcome(session, statement) for statement in statements] == [
+            "42501", "42501", "42501", []]
+        session.execute("SET ROLE bystander")
+        assert [get_outcome(session, statement) for statement in statements] == [
+            [(1,)], "42501", "42501", [(1,)]]
+        assert get_outcome(session, "SELECT policyname FROM pg_policies") == [("shared",)]
+    session.close()
+    connection.execute("DROP ROLE grantee, bystander")
+
+
+def test_the_name_of_a_temporary_serial_sequence_is_qualified(cluster):
+    """Otherwise it denotes the permanent table's sequence if pg_temp is last in search_path."""
+    session = cluster.connect()
+    session.execute("""BEGIN; CREATE TABLE entries (id serial);
+        CREATE TEMP TABLE entries (id serial); SET search_path = public, pg_temp;
+        SELECT setval(pg_get_serial_sequence('pg_temp.entries', 'id'), 100)""")
+    assert [get_outcome(session, f"INSERT INTO {schema}.entries DEFAULT VALUES RETURNING id")
+            for schema in ("public", "pg_temp")] == [[(1,)], [(101,)]]
+    session.execute("ROLLBACK")
+
+
+def test_the_backup_steps_omit_the_temporary_objects_of_their_session(cluster):
+    session = cluster.connect()
+    query = "SELECT sql FROM snapshard_backup_steps ORDER BY step"
+    expected_steps = session.execute(query).fetchall()
+    session.execute(SECRET_TABLE.format(1))
+    assert session.execute(query).fetchall() == expected_steps
+
+
+def test_a_job_cannot_keep_its_progress_in_the_temporary_schema(cluster, connection):
+    """Otherwise a call that is repeated on a new connection applies each batch again."""
+    connection.execute("CREATE TABLE balances AS SELECT 1 AS id, 0 AS amount")
+    outcomes = []
+    for _ in range(2):
+        with cluster.connect() as session:
+            session.execute("CREATE TEMP TABLE due (id int PRIMARY KEY)")
+            session.execute("INSERT INTO due VALUES (1)")
+            outcomes.append(get_outcome(session, """CALL snapshard_run_job('credit', 'due',
+                'UPDATE balances SET amount = amount + 1 FROM due
+                 WHERE balances.id = due.id AND due.id BETWEEN $1 AND $2')"""))
+    assert (outcomes, get_outcome(connection, "SELECT amount FROM balances")) == (
+        ["0A000", "0A000"], [(0,)])

@@ -193,6 +193,9 @@ Status AddPosition(const Status& status, ast::Position position) {
 std::string FormatRelationName(const Catalog& catalog, const AccessContext& access,
                                const Relation& relation) {
   std::string name = QuoteIdentifier(relation.GetName());
+  // An empty search path requests a name that is valid under every other one.
+  if (access.search_path.empty() && IsTemporaryId(relation.GetId()))
+    return fmt::format("{}.{}", kTemporarySchemaAlias, name);
   const Result<Relation> visible = SearchRelation(catalog, access, relation.GetName());
   if (visible.IsOk() && visible->Exists() && visible->GetId() == relation.GetId()) return name;
   const auto* schema = catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id);

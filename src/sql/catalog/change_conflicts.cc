@@ -133,7 +133,9 @@ CatalogChange MakeCommittableChange(const Catalog& catalog) {
 
 bool CanRebase(const Catalog& catalog, const Catalog& newer) {
   if (catalog.GetVersion() == newer.GetVersion()) return true;
-  if (LacksTemporaryOwner(catalog, newer)) return false;
+  if (LacksTemporaryOwner(catalog, newer) ||
+      !RemoveDroppedGrantees(catalog, newer).definitions.empty())
+    return false;
   ChangeProfile others(catalog.GetDatabaseId());
   if (!catalog.VisitConcurrentObjects(newer, std::bind_front(&ChangeProfile::AddObject, &others)))
     return false;

@@ -216,6 +216,10 @@ Status DdlEditor::GrantByDefault(const ast::GrantPrivileges& statement,
   std::vector<ObjectId> schema_ids;
   for (const std::string& name : schema_names) {
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(name));
+    // The temporary schemas of all sessions have the same ID.
+    if (IsTemporaryId(schema->id))
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "default privileges in the temporary schema are not supported");
     schema_ids.push_back(schema->id);
   }
   if (schema_ids.empty()) schema_ids.push_back(0);

@@ -171,6 +171,11 @@ Result<std::shared_ptr<const Catalog>> CarryOverTemporaryObjects(const Catalog& 
     }
   }
   std::shared_ptr<const Catalog> result = newer.AddTemporaryObjects(catalog);
+  if (const auto change = RemoveDroppedGrantees(catalog, newer); !change.definitions.empty()) {
+    Catalog revoked = *result;
+    RETURN_IF_ERROR(revoked.Apply(change));
+    result = newer.AddTemporaryObjects(revoked);
+  }
   if (changed_ids.empty()) return result;
   DdlEditor editor = CreateInternalEditor(*result);
   for (const ObjectId id : changed_ids) {

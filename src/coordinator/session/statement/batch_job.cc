@@ -110,6 +110,13 @@ class JobTable {
     const auto* table = catalog.Find<sql::TableDefinition>(id);
     if (table == nullptr)
       return MakeError(sql_state::kUndefinedTable, "there is no table with the OID {}", id);
+    // The job table is in the same schema, so a call on a new connection would repeat each batch.
+    if (IsTemporaryId(id)) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       R"(a job is not supported on temporary table "{}", because its progress )"
+                       "would be lost with the session",
+                       table->name);
+    }
     const sql::IndexDefinition* index = table->FindClusteredIndex();
     if (index == nullptr) {
       return MakeError(sql_state::kFeatureNotSupported,

@@ -7,6 +7,7 @@
 #include "coordinator/session/views/storage_statistics.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/catalog/grants.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/dump/schema_dump.h"
 
 namespace snapshard {
@@ -179,7 +180,9 @@ Task<Result<Rows>> ReadIndexBuilds(SessionState& session) {
 }
 
 Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
-  const sql::Catalog& catalog = session.GetCatalog();
+  CO_ASSIGN_OR_RETURN(const auto permanent_catalog,
+                      sql::DropTemporaryObjects(session.GetCatalog()));
+  const sql::Catalog& catalog = *permanent_catalog;
   // The statements include the roles' password verifiers.
   CO_RETURN_IF_ERROR(co_await CheckSuperuser(session, "must be a superuser to dump the schema"));
   CO_ASSIGN_OR_RETURN(const sql::SequenceCounters counters,
