@@ -32,6 +32,9 @@ B alone gains nothing there, because nearly every payout then fails on a lock in
 B starts at the fifth statement in a row that has needed no snapshot, so a loop whose writes often miss their rows rarely reaches it. If one does, the call runs twice, and its second attempt is the old way.
 A transaction that may have an increment lock stays interactive, because its claims would mix with those of a trial.
 
+B first broke an unstated assumption: that a statement which has its own snapshot ends before its transaction is one-shot. In `SELECT stable(), loop(), stable()`, the second stable call read under the later snapshot of the transaction.
+A load that compared the two results on hot rows found that in 30 of 148 calls, and 3,750 seeds of the simulation did not. The query of a stable routine now always uses the snapshot that its caller has retained.
+
 ## Against PostgreSQL
 
 At b20227ef, on a virtual machine with 32 cores that ran nothing else, with TLS. Each figure is one run of 3 s, or 6 s for `payments`, at the best of the client counts that were tried. Its CPUs waited 10 to 25 s in all for the host in each series, so these are rough.
