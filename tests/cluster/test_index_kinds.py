@@ -152,3 +152,27 @@ def test_serializable_search_conflicts_with_a_new_match(start_cluster, condition
         for row_id, connection in enumerate(connections):
             connection.execute(f"""UPDATE plain SET owner = 77, body = '{{"owner": 77, "state": 1}}'
                 WHERE id = {row_id}; COMMIT""")
+
+
+def test_copy_of_a_shard_has_only_its_rows_when_a_policy_selects_an_index(start_cluster):
+    connection = start_cluster(groups=3, coordinators=1).connect()
+    create_table(connection, "plain")
+    connection.execute("""
+        CREATE INDEX ON plain (owner) WITH (global);
+        CREATE ROLE reader;
+        GRANT SELECT ON plain TO reader;
+        ALTER TABLE plain ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON plain USING (true)""")
+
+    def copy_shard(shard):
+        with connection.cursor().copy(f"COPY plain (id) TO STDOUT (SHARD {shard})") as copy:
+            return sorted(int(row[0]) for row in copy.rows())
+
+    shards = [copy_shard(shard) for shard in range(3)]
+    for condition in ["owner = 7", "owner IN (7, 8)", "owner BETWEEN 7 AND 9", "id = 7",
+                      "id IN (1, 2, 3, 4)", "id = 1 OR owner = 7"]:
+        connection.execute(f"ALTER POLICY visible ON plain USING ({condition}); SET ROLE reader")
+        visible_ids = {row_id for (row_id,) in connection.execute("SELECT id FROM plain")}
+        for shard, row_ids in enumerate(shards):
+            assert copy_shard(shard) == sorted(visible_ids.intersection(row_ids)), condition
+        connection.execute("RESET ROLE")

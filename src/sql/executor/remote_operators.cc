@@ -14,6 +14,19 @@ namespace {
 
 using physical::ApplyKind;
 
+// Whether the execution omits the rows that `sender` reads on `group`. The entries of a global
+// index lead to rows of any group, and each group has all rows of a replicated table.
+bool IsGroupExcluded(const PhysicalNode& sender, const Route& route, GroupId group,
+                     const ExecutionState& state) {
+  if (state.coordinator->only_group.value_or(group) == group ||
+      route.kind == RouteKind::kAnyReplica || route.kind == RouteKind::kFirstReplica)
+    return false;
+  const PhysicalNode* leaf = &sender.children.back();
+  while (!leaf->children.empty()) leaf = leaf->children.data();
+  const auto* scan = std::get_if<physical::Scan>(&leaf->operation);
+  return scan == nullptr || scan->index == nullptr || !scan->index->is_global;
+}
+
 class RemoteOperator : public NodeOperator<physical::Remote> {
  public:
   using NodeOperator::NodeOperator;
@@ -49,12 +62,8 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     // A caller that needs few rows should not wait for a full chunk of each group.
     first_chunk_row_count_ = row_count_hint < kBatchRowCount ? row_count_hint : 0;
     if (call.route.kind == RouteKind::kKeyArray) return SendKeyArrayRequests();
-    if (state_.coordinator->only_group && call.route.kind == RouteKind::kAllGroups) {
-      Send(*state_.coordinator->only_group);
-      return {};
-    }
     ASSIGN_OR_RETURN(const GroupRange groups, EvaluateRoute(call.route, state_));
-    if (operation_.divides_first_chunk) {
+    if (operation_.divides_first_chunk && !state_.coordinator->only_group) {
       // With this margin, few groups need a second chunk if the rows are spread at random.
       const double share =
           static_cast<double>(first_chunk_row_count_) / (groups.end - groups.begin);
@@ -91,6 +100,7 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
 
   void Send(GroupId group) {
     const physical::RemoteCall& call = operation_.call;
+    if (IsGroupExcluded(node_, call.route, group, state_)) return;
     std::string arguments = EncodeSharedArguments(call, first_chunk_row_count_, state_);
     AddWork(arguments.size());
     streams_.emplace_back(SendRequest(node_, call, group, std::move(arguments), true, state_),
@@ -246,7 +256,10 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     file_.reset();
     RETURN_IF_ERROR(EncodeRequests(round_row_count_, left_rows_));
     for (Request& request : requests_) {
-      streams_.emplace_back(Send(request), IsResultUsed(operation_.call.route, request.group));
+      const Route& route = operation_.call.route;
+      streams_.emplace_back(Send(request),
+                            IsResultUsed(route, request.group) &&
+                                !IsGroupExcluded(node_, route, request.group, state_));
     }
     return {};
   }
