@@ -181,9 +181,19 @@ def test_frequency_of_a_term_chooses_between_a_gin_index_and_a_table_scan(connec
     ("SELECT b.id FROM orders a JOIN orders b ON b.id = a.day WHERE a.state = 'open' "
      "ORDER BY b.id LIMIT 5", "merged by day"),
     ("SELECT id FROM orders a WHERE day = 7 AND EXISTS (SELECT FROM orders b JOIN orders c "
-     "ON c.day = b.id WHERE b.customer_id = a.id)", r"Semi Join if .*match_count"),
+     "ON c.day = b.id WHERE b.customer_id = a.id)", "Batched Semi Join"),
+    ("SELECT b.id FROM orders a JOIN orders b ON b.id = a.id OR b.customer_id = a.id "
+     "WHERE a.day = 7", r"Remote Lookup Join on all.*\n(.*\n)*.*Append"),
     ("SELECT * FROM (SELECT id, dense_rank() OVER (ORDER BY day) FROM orders) ranks "
      "WHERE dense_rank < 3", r"(?s)Limit: peer groups.*using by_day"),
 ])
 def test_page_or_batch_is_planned(orders, query, pattern):
     assert re.search(pattern, explain_query(orders, query))
+
+
+def test_page_merges_the_entries_of_a_global_index(orders):
+    orders.execute("CREATE UNIQUE INDEX by_reference ON orders ((id * 7))")
+    query = "SELECT id FROM orders ORDER BY id * 7 DESC LIMIT 3"
+    assert list_indexes(orders, query) == ["by_reference"]
+    assert "Sort" not in explain_query(orders, query)
+    assert orders.execute(query).fetchall() == [(ROW_COUNT - index,) for index in range(3)]

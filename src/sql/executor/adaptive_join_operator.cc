@@ -49,18 +49,18 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
   static constexpr size_t kFirstUnbatchedRowCount = 8;
 
   // Returns the number of right rows that can be scanned in the time of one look-up.
-  size_t GetLookupCost() const {
+  size_t GetLookupCost() const { return GetChainCost(node_.children[kLookupChild]); }
+
+  size_t GetChainCost(const PhysicalNode& chain) const {
     using physical::AdaptiveJoin;
     size_t cost = 0;
-    for (const PhysicalNode* node = &node_.children[kLookupChild]; !node->children.empty();
-         node = node->children.data()) {
+    for (const PhysicalNode* node = &chain; !node->children.empty(); node = node->children.data()) {
       if (const auto* remote = std::get_if<physical::RemoteApply>(&node->operation)) {
         cost += AdaptiveJoin::kRemoteLookupCost;
         if (remote->call.route.kind == RouteKind::kAllGroups)
           cost += AdaptiveJoin::kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
-      } else if (const auto* apply = std::get_if<physical::Apply>(&node->operation);
-                 apply != nullptr && apply->guard) {
-        continue;  // Of TryAddBatchedSemiJoin(). It runs for few rows.
+      } else if (std::holds_alternative<physical::BatchedSemiJoin>(node->operation)) {
+        cost += GetChainCost(node->children[1]);
       } else if (node->children.size() > 1 && SendsRequestsInEachRun(node->children[1])) {
         cost += kUnbatchedLookupCost;
       }

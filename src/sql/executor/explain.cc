@@ -221,6 +221,10 @@ class NodeDescriber : NodeFormatter {
 
   std::string operator()(const AdaptiveJoin&) const { return "Adaptive Join"; }
 
+  std::string operator()(const BatchedSemiJoin& join) const {
+    return join.is_anti ? "Batched Anti Join" : "Batched Semi Join";
+  }
+
   std::string operator()(const SubqueryResult& result) const {
     constexpr std::string_view kKinds[] = {"Scalar", "Exists", "Any", "Array", "Small Array"};
     return fmt::format("{} Subquery: {}", kKinds[static_cast<int>(result.kind)],
@@ -387,7 +391,7 @@ class PlanPrinter {
     if (std::holds_alternative<Parallel>(node.operation)) return AddStages(node, depth + 1);
     for (const PhysicalNode& child : node.children) {
       const auto* values = std::get_if<physical::Values>(&child.operation);
-      // The placeholder of an AdaptiveJoin.
+      // The placeholder of an AdaptiveJoin or a BatchedSemiJoin.
       if (values != nullptr && values->rows.empty() && &child != &node.children.back()) continue;
       AddNode(child, depth + 1,
               is_on_coordinator && !(call != nullptr && &child == &node.children.back()));

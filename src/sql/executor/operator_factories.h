@@ -62,6 +62,7 @@ OperatorPtr MakeOperator(const physical::Append& operation, OperatorSetup& setup
 OperatorPtr MakeOperator(const physical::Join& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::Apply& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::AdaptiveJoin& operation, OperatorSetup& setup);
+OperatorPtr MakeOperator(const physical::BatchedSemiJoin& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::SubqueryResult& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::Cache& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::ComputeKey& operation, OperatorSetup& setup);

@@ -558,6 +558,16 @@ struct CollectedScan : CoordinatorOnly {
   SNAPSHARD_FIELDS(rows)
 };
 
+// A semi or anti join that searches for the matches of a batch of left rows at once, and keeps
+// their order. Child 1 is a chain of look-ups whose lowest node stands for left rows, each followed
+// by its ordinal, a limit on its candidates, and the limit of its previous run or 0. It yields the
+// ordinal, whether a candidate matches, and whether the limit was reached. A row that reached it
+// without a match runs again.
+struct BatchedSemiJoin : CoordinatorOnly {
+  bool is_anti = false;
+  int64_t first_limit = 1;
+};
+
 struct SourceScan : CoordinatorOnly {};
 
 struct VirtualTableScan : CoordinatorOnly {
@@ -567,17 +577,16 @@ struct VirtualTableScan : CoordinatorOnly {
 }  // namespace physical
 
 struct PhysicalNode {
-  using Operation =
-      std::variant<physical::Values, physical::Scan, physical::Filter, physical::Project,
-                   physical::FunctionScan, physical::Aggregate, physical::Window, physical::Sort,
-                   physical::Distinct, physical::Limit, physical::Append, physical::Join,
-                   physical::Apply, physical::AdaptiveJoin, physical::SubqueryResult,
-                   physical::Cache, physical::ComputeKey, physical::LockKey, physical::FindConflict,
-                   physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
-                   physical::RemoteApply, physical::BufferScan, physical::Enqueue,
-                   physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan, physical::Exchange,
-                   physical::ExchangeScan, physical::SampleKeys, physical::Parallel>;
+  using Operation = std::variant<
+      physical::Values, physical::Scan, physical::Filter, physical::Project, physical::FunctionScan,
+      physical::Aggregate, physical::Window, physical::Sort, physical::Distinct, physical::Limit,
+      physical::Append, physical::Join, physical::Apply, physical::AdaptiveJoin,
+      physical::SubqueryResult, physical::Cache, physical::ComputeKey, physical::LockKey,
+      physical::FindConflict, physical::WriteRow, physical::WriteEntry, physical::RaiseError,
+      physical::Remote, physical::RemoteApply, physical::BufferScan, physical::Enqueue,
+      physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
+      physical::SourceScan, physical::VirtualTableScan, physical::Exchange, physical::ExchangeScan,
+      physical::SampleKeys, physical::Parallel, physical::BatchedSemiJoin>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

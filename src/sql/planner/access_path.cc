@@ -105,12 +105,14 @@ class PathBuilder {
     }
     const bool is_global = index != nullptr && index->is_global;
     path.route = ChooseRoute(is_global ? keys_[0] : GetDistributionKey());
-    const IndexDefinition* order_index = FindOrderIndex(path);
+    const IndexDefinition* order_index = FindOrderIndex(path, sample != nullptr);
     const bool can_order = order_index != nullptr;
     const bool is_ordered = can_order && ChooseDirection(*order_index, preference_.order, path);
     const bool has_order_prefix =
         can_order && !is_ordered && preference_.accepts_order_prefix &&
         ChooseDirection(*order_index, GetOrderPrefix(path.constant_columns), path);
+    if (is_global && path.route.kind != RouteKind::kKey && !is_ordered && !has_order_prefix)
+      path.order.clear();  // It would cost a merge.
     if (table_.IsPartitioned()) AddPartitions(is_ordered || has_order_prefix, path);
 
     // A unique key keeps its fetch, by which a statement that locks the row reads it.
@@ -135,14 +137,16 @@ class PathBuilder {
 
  private:
   // Returns the index whose order the rows of `path` have, or null.
-  const IndexDefinition* FindOrderIndex(const AccessPath& path) const {
+  const IndexDefinition* FindOrderIndex(const AccessPath& path, bool is_sampled) const {
     if (path.scan.term_search)
       return table_.IsPartitioned() ? nullptr : table_.FindClusteredIndex();
     const IndexDefinition* index = path.scan.index;
-    // The look-ups of rows keep the order of one group's entries.
-    const bool is_scattered = index != nullptr && index->is_global &&
-                              (path.route.kind != RouteKind::kKey || path.scan.is_point);
-    return is_scattered ? nullptr : index;
+    if (index == nullptr || !index->is_global) return index;
+    // The look-ups of rows keep the order of the entries. A page merges those of several groups by
+    // their keys, which start with the ID of a partition. Its fetches are too costly for a guess.
+    const bool can_merge = is_sampled && preference_.has_limit && !table_.IsPartitioned();
+    return !path.scan.is_point && (path.route.kind == RouteKind::kKey || can_merge) ? index
+                                                                                    : nullptr;
   }
 
   // Searches for the most selective condition, or without statistics for the first one. Returns

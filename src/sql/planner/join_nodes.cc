@@ -229,19 +229,17 @@ class JoinBuilder {
   }
 
   void AddLookups(Subplan& left, const PlanNode& right_node) {
-    const auto add_apply = [&](Subplan& plan, const ExpressionPtr& guard) {
-      AddApply(plan, right_node, guard);
-    };
+    const auto add_apply = [&](Subplan& plan) { AddApply(plan, right_node); };
     const bool is_batched =
         !YieldsRightColumns() && std::holds_alternative<Join>(right_node.operation) &&
         CanPlanTwice(right_node) && !HasSideEffects(left_node_) &&
         TryAddBatchedSemiJoin(builder_, left, PushDownPredicates(right_node, conjuncts_, analysis_),
                               kind_ == JoinKind::kAnti, add_apply);
-    if (!is_batched) add_apply(left, nullptr);
+    if (!is_batched) add_apply(left);
   }
 
-  void AddApply(Subplan& left, const PlanNode& right_node, const ExpressionPtr& guard) {
-    builder_.AddApply(left, GetApplyKind(kind_), guard, [&] {
+  void AddApply(Subplan& left, const PlanNode& right_node) {
+    builder_.AddApply(left, GetApplyKind(kind_), nullptr, [&] {
       Request request{.preference = {.has_limit = !YieldsRightColumns()}};
       if (YieldsRightColumns()) request.columns = request_.columns;
       const bool is_limited = kind_ == JoinKind::kInner && request_.sorted_limit &&

@@ -145,13 +145,15 @@ bool HasSelectiveCondition(const physical::Scan& scan) {
   return scan.HasLookupKey() || !scan.lower.values.empty() || !scan.upper.values.empty();
 }
 
-// Whether the first keys of a local index are `columns`, apart from those of the clustered index,
-// which break ties, and from `constant_columns`.
+// Whether the first keys of an ordered index are `columns`, apart from those of the clustered
+// index, which break ties, and from `constant_columns`.
 bool HasOrderingIndex(const TableReference& source, const ColumnSet& columns,
                       const ColumnSet& constant_columns = {}) {
   const IndexDefinition* clustered_index = source.table->FindClusteredIndex();
   return std::ranges::any_of(source.table->indexes, [&](const IndexDefinition& index) {
-    if (index.is_global || index.IsInverted() || index.state != BuildState::kValid) return false;
+    if ((index.is_global && source.table->IsPartitioned()) || index.IsInverted() ||
+        index.state != BuildState::kValid)
+      return false;
     ColumnSet remaining_columns = columns;
     const auto remove_leading_keys = [&](const IndexDefinition& definition) {
       return std::ranges::all_of(definition.keys, [&](const IndexKey& key) {

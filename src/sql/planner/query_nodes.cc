@@ -47,10 +47,18 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
   const ColumnId key = builder.AddColumn("row_key", TypeId::kBytea);
   const ColumnId distribution_value = builder.AddColumn(distribution.name, distribution.type);
   path.scan.columns = ColumnReader({{.position = 0}, {.position = 1}});
-  Subplan plan =
-      builder.MakeLeaf(std::move(path.scan), {key, distribution_value}, Site::kDataNodes);
+  std::vector columns = {key, distribution_value};
+  Ordering entry_order;
+  if (!path.order.empty() && path.route.kind != RouteKind::kKey) {
+    path.scan.yields_key = true;
+    columns.push_back(builder.AddColumn("entry_key", TypeId::kBytea));
+    entry_order = {{columns.back(), {.is_descending = path.scan.is_reverse}}};
+  }
+  Subplan plan = builder.MakeLeaf(std::move(path.scan), std::move(columns), Site::kDataNodes);
   builder.SetRoute(plan, path.route);
   builder.RecordEstimate(plan.node, path.range_row_count);
+  plan.is_order_required = !entry_order.empty();
+  plan.order = std::move(entry_order);
   const StatementAnalysis& analysis = builder.GetAnalysis();
   builder.AddApply(plan, kind, nullptr, [&] {
     Subplan rows = MakeRowScan(
@@ -61,6 +69,7 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
     add_operators(rows);
     return rows;
   });
+  plan.is_order_required = false;
   return plan;
 }
 
@@ -109,6 +118,21 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   return plan;
 }
 
+// If one branch of an OR asks all groups, the others share its requests. A join can batch those.
+void ShareBroadcast(std::span<AccessPath> paths) {
+  const auto is_global = [](const AccessPath& path) {
+    return path.scan.index != nullptr && path.scan.index->is_global;
+  };
+  const auto is_broadcast = [](const AccessPath& path) {
+    return path.route.kind == RouteKind::kAllGroups;
+  };
+  if (std::ranges::any_of(paths, is_global) || std::ranges::none_of(paths, is_broadcast)) return;
+  for (AccessPath& path : paths) {
+    // Each group would search for all elements of an array.
+    if (path.route.kind == RouteKind::kKey) path.route = {.kind = RouteKind::kAllGroups};
+  }
+}
+
 Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
                          const Conjuncts& conjuncts, const Request& request) {
   StatementAnalysis& analysis = builder.GetAnalysis();
@@ -130,12 +154,16 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   std::vector<ColumnId> columns = source.columns;
   if (row_key) columns.push_back(*row_key);
   std::erase_if(columns, [&](ColumnId column) { return !request.columns.contains(column); });
+  std::vector<AccessPath> paths;
+  paths.reserve(branches.size());
+  for (const Conjuncts& branch : branches)
+    paths.push_back(ChooseAccessPath(source, branch, {}, analysis, /*is_branch=*/true));
+  ShareBroadcast(paths);
   std::vector<Subplan> scans;
   double row_count = 0;
-  for (const Conjuncts& branch : branches) {
-    scans.push_back(BuildPath(builder, source,
-                              ChooseAccessPath(source, branch, {}, analysis, /*is_branch=*/true),
-                              {.columns = request.columns}));
+  for (AccessPath& branch_path : paths) {
+    scans.push_back(
+        BuildPath(builder, source, std::move(branch_path), {.columns = request.columns}));
     builder.ArrangeColumns(scans.back(), columns);
     row_count += scans.back().row_count;
   }

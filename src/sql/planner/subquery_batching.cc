@@ -1,9 +1,8 @@
 #include "sql/planner/subquery_batching.h"
 
-#include <cmath>
-
 #include "sql/executor/request_pattern.h"
 #include "sql/functions/registry.h"
+#include "sql/planner/on_demand_locks.h"
 #include "sql/planner/predicate_pushdown.h"
 #include "sql/planner/statistics.h"
 
@@ -12,8 +11,8 @@ namespace {
 
 constexpr double kMinBatchedRowCount = 5;
 constexpr size_t kMaxSemiJoinStepCount = 3;
-// The rows that a batched semi join tries for one left row. They cost a few round trips.
-constexpr double kMaxCandidateCount = 256;
+// The rows that the first run of a batched semi join tries for one left row in one step.
+constexpr int64_t kFirstCandidateCount = 8;
 
 // A scalar subquery: projections over an optional aggregate over inner joins of tables.
 struct JoinChain {
@@ -88,17 +87,14 @@ bool ForbidsReadAhead(const PhysicalNode& node, const ExecutablePlan& plan) {
 }
 
 // Adds `step` as a left join of the rows that pass `guard`. Returns a column that is TRUE for a
-// match, and otherwise NULL. With `max_row_count`, a group yields only that many matches for a row.
+// match, and otherwise NULL. `limit_rows` can add nodes above the step's rows.
 ExpressionPtr AddStep(PlanBuilder& builder, Subplan& plan, const PlanNode& step,
                       const ColumnSet& needed_columns, const ExpressionPtr& guard,
-                      std::optional<int64_t> max_row_count = std::nullopt) {
+                      absl::FunctionRef<void(Subplan&)> limit_rows) {
   const ColumnId is_matched = builder.AddColumn("is_matched", TypeId::kBool);
   builder.AddApply(plan, physical::ApplyKind::kLeft, guard, [&] {
     Subplan rows = builder.Build(step, {.columns = needed_columns});
-    if (max_row_count)
-      builder.AddNode(
-          rows, physical::Limit{.limit = {MakeBigint(max_row_count), MakeBigint(std::nullopt)},
-                                .is_partial = true});
+    limit_rows(rows);
     builder.AddProjection(rows, {{is_matched, MakeBoolConstant(true)}}, &needed_columns);
     return rows;
   });
@@ -124,14 +120,57 @@ bool SendsRequestsForEachRow(Subplan& plan, absl::FunctionRef<void(Subplan&)> ad
   return SendsRequestsInEachRun(apply.children[1]);
 }
 
-// Returns count(*) of the rows that satisfy `filter`, which may be null.
-AggregateCall MakeRowCount(PlanBuilder& builder, std::string name, ExpressionPtr filter) {
-  const auto overloads = FindOverloads("count");
-  const auto definition = std::ranges::find_if(
-      overloads, [](const FunctionDefinition* entry) { return entry->argument_types.empty(); });
-  return {.column = builder.AddColumn(std::move(name), TypeId::kInt8),
-          .function = {*definition, {}, TypeId::kInt8},
-          .filter = std::move(filter)};
+// Keeps the first `count` rows of each group.
+void AddGroupLimit(PlanBuilder& builder, Subplan& rows, const ExpressionPtr& count) {
+  builder.AddNode(rows,
+                  physical::Limit{.limit = {count, MakeBigint(std::nullopt)}, .is_partial = true});
+}
+
+// Numbers the rows of each group, and returns that column.
+ExpressionPtr AddCandidateNumber(PlanBuilder& builder, Subplan& rows) {
+  const ColumnId number = builder.AddColumn("candidate_number", TypeId::kInt8);
+  const BoundFunction function{FindOverloads("row_number")[0], {}, TypeId::kInt8};
+  builder.AddNode(rows, physical::Window{.calls = {{.function = function}}}, {number});
+  return MakeColumn(number, TypeId::kInt8);
+}
+
+// Returns child 1 of a BatchedSemiJoin whose left rows are those of `plan`. `limited_steps` are
+// those of `steps` that can multiply the candidates.
+PhysicalNode BuildCandidateSearch(PlanBuilder& builder, Subplan& plan,
+                                  std::span<const PlanNode> steps,
+                                  std::span<const PlanNode* const> limited_steps,
+                                  ColumnSet needed_columns) {
+  Subplan search = MakePlaceholder(plan);
+  const auto add_input = [&](std::string name) {
+    const ColumnId column = builder.AddColumn(std::move(name), TypeId::kInt8);
+    search.node.columns.push_back(column);
+    needed_columns.insert(column);
+    return MakeColumn(column, TypeId::kInt8);
+  };
+  const ExpressionPtr ordinal = add_input("ordinal");
+  const ExpressionPtr limit = add_input("candidate_limit");
+  const ExpressionPtr previous_limit = add_input("previous_limit");
+  builder.KeepColumns(search, needed_columns);
+  ExpressionPtr has_row;
+  ExpressionPtr reaches_limit = MakeBoolConstant(false);
+  for (const PlanNode& step : steps) {
+    has_row = AddStep(builder, search, step, needed_columns, has_row, [&](Subplan& rows) {
+      if (&step == &steps.back() && !YieldsAtMostOneRow(rows.node))
+        AddGroupLimit(builder, rows, MakeBigint(1));
+      if (std::ranges::count(limited_steps, &step) == 0) return;
+      AddGroupLimit(builder, rows, limit);
+      const ExpressionPtr number = AddCandidateNumber(builder, rows);
+      // A group scans in the order of keys, so the previous run has tried its first rows.
+      if (limited_steps.size() == 1 && rows.site == Site::kDataNodes)
+        builder.AddFilter(rows, {MakeComparison(Comparison::kGreater, number, previous_limit)});
+      needed_columns.insert(number->index);
+      reaches_limit = MakeOr({reaches_limit, MakeComparison(Comparison::kEqual, number, limit)});
+    });
+  }
+  builder.AddReplacingNode(
+      search, physical::Project{{ordinal, has_row, reaches_limit}},
+      {ordinal->index, has_row->index, builder.AddColumn("reaches_limit", TypeId::kBool)});
+  return std::move(search.node);
 }
 
 void AddJoinChain(PlanBuilder& builder, Subplan& plan, const Subquery& subquery, JoinChain chain,
@@ -145,7 +184,7 @@ void AddJoinChain(PlanBuilder& builder, Subplan& plan, const Subquery& subquery,
   const std::vector<ColumnId> outer_columns = plan.node.columns;
   ExpressionPtr has_row = guard;
   for (const PlanNode& step : chain.steps)
-    has_row = AddStep(builder, plan, step, needed_columns, has_row);
+    has_row = AddStep(builder, plan, step, needed_columns, has_row, [](Subplan&) {});
   if (chain.aggregate != nullptr) {
     std::vector<AggregateCall> calls = chain.aggregate->calls;
     for (AggregateCall& call : calls) {
@@ -186,43 +225,31 @@ void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& 
 }
 
 bool TryAddBatchedSemiJoin(PlanBuilder& builder, Subplan& plan, const PlanNode& right, bool is_anti,
-                           absl::FunctionRef<void(Subplan&, const ExpressionPtr&)> add_apply) {
+                           absl::FunctionRef<void(Subplan&)> add_apply) {
   const Statistics* statistics = builder.GetAnalysis().GetStatistics();
   std::vector<PlanNode> steps;
   if (statistics == nullptr || plan.row_count < kMinBatchedRowCount ||
       !CollectSteps(right, steps) || steps.size() < 2 || steps.size() > kMaxSemiJoinStepCount ||
       !IsSelfContainedTree(right, builder) || ForbidsReadAhead(plan.node, builder.GetPlan()) ||
-      !SendsRequestsForEachRow(plan, [&](Subplan& trial) { add_apply(trial, nullptr); }))
+      !SendsRequestsForEachRow(plan, add_apply))
     return false;
-  const ColumnSet kept_columns(plan.node.columns.begin(), plan.node.columns.end());
   ColumnSet needed_columns;
   VisitNodes(right, [&](const PlanNode& node) {
     needed_columns = builder.AddReferences(node, std::move(needed_columns));
   });
-  // A batch cannot stop at the first match, so it tries only some candidates for each row.
-  const auto max_row_count = static_cast<int64_t>(
-      std::max(std::pow(kMaxCandidateCount, 1.0 / static_cast<double>(steps.size() - 1)) /
-                   statistics->GetOptions().group_count,
-               2.0));
-  AddOuterRowId(builder, plan);
-  const std::vector<ColumnId> outer_columns = plan.node.columns;
-  ExpressionPtr has_row;
-  for (const PlanNode& step : steps)
-    has_row = AddStep(builder, plan, step, needed_columns, has_row,
-                      &step == &steps.back() ? 1 : max_row_count);
-  const std::vector calls = {MakeRowCount(builder, "match_count", has_row),
-                             MakeRowCount(builder, "candidate_count", nullptr)};
-  AddSortedAggregate(builder, plan, outer_columns, calls);
-  const auto make_minimum_test = [](const AggregateCall& call, int64_t minimum) {
-    return MakeComparison(Comparison::kGreaterOrEqual, MakeColumn(call.column, TypeId::kInt8),
-                          MakeBigint(minimum));
-  };
-  const ExpressionPtr has_match = make_minimum_test(calls[0], 1);
-  const ExpressionPtr may_have_untried_rows = make_minimum_test(calls[1], max_row_count);
-  builder.AddFilter(plan,
-                    {is_anti ? MakeNot(has_match) : MakeOr({has_match, may_have_untried_rows})});
-  add_apply(plan, is_anti ? may_have_untried_rows : MakeNot(has_match));
-  builder.KeepColumns(plan, kept_columns);
+  std::vector<const PlanNode*> limited_steps;
+  for (const PlanNode& step : std::span(steps).first(steps.size() - 1)) {
+    if (!IsUniqueLookup(step, builder.GetAnalysis())) limited_steps.push_back(&step);
+  }
+  physical::BatchedSemiJoin join;
+  join.is_anti = is_anti;
+  join.first_limit =
+      std::max<int64_t>(kFirstCandidateCount / statistics->GetOptions().group_count, 2);
+  builder.Gather(plan);
+  PhysicalNode search =
+      BuildCandidateSearch(builder, plan, steps, limited_steps, std::move(needed_columns));
+  builder.AddNode(plan, join);
+  plan.node.children.push_back(std::move(search));
   return true;
 }
 

@@ -13,8 +13,8 @@ void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& 
 
 // Adds a semi or anti join with `right`, which has the join's conditions, if that is a chain of
 // joins whose every run would cost round trips. Otherwise it has no effect, and returns false.
-// `add_apply` adds the join with one run for each row that satisfies a guard, which may be null.
+// `add_apply` adds the join with one run for each row.
 bool TryAddBatchedSemiJoin(PlanBuilder& builder, Subplan& plan, const PlanNode& right, bool is_anti,
-                           absl::FunctionRef<void(Subplan&, const ExpressionPtr&)> add_apply);
+                           absl::FunctionRef<void(Subplan&)> add_apply);
 
 }  // namespace snapshard::sql

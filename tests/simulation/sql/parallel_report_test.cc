@@ -46,12 +46,21 @@ constexpr std::string_view kSampledSchema = R"(
   ALTER TABLE entries ADD deleted_at int, ADD archived_at int;
   CREATE INDEX ON entries (deleted_at);
   CREATE INDEX ON entries (archived_at);
+  CREATE UNIQUE INDEX ON entries (id);
   INSERT INTO entries SELECT 0, g, NULL, 0, NULL, 1 FROM generate_series(600, 2699) g
 )";
 constexpr Report kSampledReports[] = {
     {"SELECT count(*), sum(amount) FROM entries WHERE archived_at IS NULL", "600,0"},
     {"SELECT count(*) FROM entries WHERE archived_at = 2", "0"},
     {"SELECT count(*), sum(amount) FROM entries WHERE deleted_at IS NULL", "2700,0"},
+    {"SELECT count(*), sum(amount) FROM (SELECT amount FROM entries ORDER BY id LIMIT 10) page",
+     "10,0"},
+    // Only the last entries of an account match, after several runs.
+    {"SELECT count(*) FROM generate_series(1, 36) a WHERE EXISTS (SELECT FROM entries e"
+     " JOIN entries f ON f.id = e.id - 1 AND f.account = (e.id - 1) % 37 WHERE e.account = a AND "
+     "f.id + 0 > 524"
+     " AND e.amount + f.amount = 0)",
+     "36"},
 };
 
 class ReportWorkload {
@@ -141,6 +150,8 @@ void CreateSampledTables(SqlCluster& cluster) {
   };
   ASSERT_THAT(explain(kSampledReports[1]), testing::HasSubstr("Index Scan"));
   ASSERT_THAT(explain(kSampledReports[2]), testing::HasSubstr("Table Scan"));
+  ASSERT_THAT(explain(kSampledReports[3]), testing::HasSubstr("Global Index Scan"));
+  ASSERT_THAT(explain(kSampledReports[4]), testing::HasSubstr("Batched Semi Join"));
 }
 
 TEST(RandomStatisticsTest, SamplingFailsNoReportUnderFaults) {

@@ -56,3 +56,11 @@ SELECT n, count(*), max(total) FROM (SELECT dense_rank() OVER w AS n, sum(id) OV
 -- let candidates: b.region = a.id - 1 ; b.paid_at BETWEEN a.id AND 3 * a.id - 9
 -- let last_test: c.paid_at > 0 ; c.paid_at IN (20, 7999) ; c.paid_at = 9000 ; c.code = ''
 SELECT id FROM orders a WHERE id < 30 AND ${existence} (SELECT FROM orders b JOIN orders c ON c.id = b.paid_at WHERE ${candidates} AND ${last_test});
+-- The limit on the candidates applies to the first two of three tables.
+SELECT id FROM orders a WHERE id < 30 AND ${existence} (SELECT FROM orders b JOIN orders c ON c.paid_at BETWEEN 10 * b.id AND 11 * b.id JOIN orders d ON d.id = c.paid_at WHERE b.paid_at BETWEEN a.id AND 3 * a.id AND d.code = 'c' || 33 * a.id - a.id % 2 * 9000) ORDER BY id LIMIT 9;
+-- A page merges the entries of a global index, which include NULLs.
+CREATE UNIQUE INDEX ON orders (deleted_at DESC, code);
+-- let entry_order: deleted_at DESC, code ; deleted_at, code DESC ; deleted_at, id ; deleted_at DESC NULLS LAST, code
+-- let entry_filter: true ; id % 3 = 0 ; deleted_at IN (1, 2, 3)
+SELECT id FROM orders WHERE ${entry_filter} ORDER BY ${entry_order} LIMIT 6 OFFSET 1;
+SELECT a.id, b.id FROM orders a JOIN orders b ON b.id = a.id + 1 OR b.paid_at = a.id + a.id % 2 WHERE a.id < 12;
