@@ -71,7 +71,41 @@ Literals, 1,000,000 rows unless noted, 4 groups, at a load of about 40 on 32 cor
 About 300 statements tried to break function expansion, plan variants and limits below windows, and to read estimates and counters under row-level security. They found one bug: after 100 expansions a call stayed a call,
 so `GROUP BY` no longer matched it. Expansion also accepts `SELECT a + 1 ... GROUP BY f(a)` if `f` is `a + 1`, which PostgreSQL refuses.
 
+## A second independent test
+
+Another thirty queries, after the shapes in Oban, Pleroma, Mattermost, Miniflux, Colette and Determined, were written before their author read the planner (`benchmarks/service_queries.sql`).
+Twelve test `jsonb` or array containment. Oban's, Colette's and Determined's follow excerpts of their source; the others are from memory of those applications. "pleroma: public" finds no row, by a flaw of its data.
+With 50,000 and 500,000 rows, as literals and prepared, **26 met the target before any fix, and 29 after.** All results equalled PostgreSQL's.
+
+These are minimums in ms, as literal / prepared, with 500,000 rows on 4 groups of a machine at a load of 40 to 60. The binaries ran one after the other on the same data.
+
+| Query | Change | Before | After | PostgreSQL |
+|---|---|---|---|---|
+| Page in the order of a unique key | The entries of a global index are merged; before, the table was sorted | 2.2 / 2.7 | 1.1 / 1.1 | 0.23 / 0.24 |
+| Join on an `OR` of two keys | A branch with a routing key shares the other's broadcast, so the look-ups are batched | 2.5 / 1.4 | 1.0 / 0.25 | 0.28 / 0.22 |
+| Page with `EXISTS` over a join | A growing limit on the candidates | 3.6 / 2.2 | 1.1 / 0.73 | 0.28 / 0.11 |
+| `FOR UPDATE SKIP LOCKED` of 10 rows, committed | None. With `ROLLBACK` it takes 0.5 to 0.7, so the commit is the cost | 8.8 / 8.2 | 2.7 / 2.3, at a lower load | 0.25 / 0.11 |
+
+A batched `EXISTS` tried 256 candidates of every row, and of four times the page's rows. A row with more candidates then ran alone. `BatchedSemiJoin` starts with 8, and triples the limit for the rows that are undecided.
+These are prepared, with the 1,000,000 rows of `application_queries.sql`, against PostgreSQL's generic plan. "Before" is the range of two runs, and "after" one run.
+
+| Outer rows | Before | After | PostgreSQL |
+|---|---|---|---|
+| A page of 20, with a match among about 24 candidates | 46 to 56 | 9.5 | 1.7 to 2.8 |
+| 101, of which 43 match | 26 to 28 | 25 | 12 to 15 |
+| 1,001 that match at once | 134 to 151 | 72 | 10 to 13 |
+| 101 with many candidates and no match | 427 to 443 | 86 | 36 to 46 |
+| 1,001 with few candidates and no match | 157 to 163 | 177 | 45 to 57 |
+
+- The first design tried a row's earlier candidates again in each run. The last case then took 831 ms in one noisy run, so a run now skips them.
+- With that it took 205 to 211 ms, for three scans of each row's candidates. A round now starts with the limit that most rows of earlier rounds needed, up to 9 times the first.
+
+About 20,000 generated statements compared GIN indexes, global indexes and pages with PostgreSQL: arrays of 27 element types, changes of types, partitions, upserts, `MERGE`, cursors and locking reads.
+Further runs had online builds beside writers and a failover, resizes, and an empty GIN index of 0.5.0 in a restored archive and a standby.
+They found no wrong result. Reading the code found one: `COPY (SHARD n)` returned the rows of every group if a row-level policy selected a global index or a routing key.
+
 ## What remains
 
-- A look-up by a local index costs a seek on every group, 5 to 8 µs for each outer row on 4 groups. That keeps the prepared `EXISTS` under a `LIMIT` at 20 to 50 times PostgreSQL's time, and the other one at up to 7 times with 100,000 rows. A [global index](index-kinds.md) avoids those seeks.
+- A look-up by a local index costs a seek on every group, 5 to 8 µs for each outer row on 4 groups. That keeps the prepared `EXISTS` over a join at 2 to 6 times PostgreSQL's time. A [global index](index-kinds.md) avoids those seeks.
+- A `LATERAL` page through a global index costs two round trips for each outer row.
 - No scan takes its columns from an index's entries, so each row is fetched. A large `OFFSET` and a grouped page are therefore close to the target's limit.
