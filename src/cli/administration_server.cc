@@ -4,6 +4,7 @@
 
 #include "cluster/administration_client.h"
 #include "common/cluster_version.h"
+#include "replication/fencing.h"
 #include "runtime/lifetime.h"
 #include "verify/request_handler.h"
 
@@ -93,6 +94,16 @@ class AdministrationServer::CommandLink final : private LinkHandler {
                                                    state.GetRegisteredTerm(group),
                                                    state.GetRestoreIndex(group)}));
     }));
+  }
+
+  void HandleRequest(const cluster::FenceRequest& request) {
+    if (request.member_index >= kMemberCount) {
+      return SendReply(
+          MakeError(sql_state::kProtocolViolation, "member_index is {}", request.member_index));
+    }
+    const Status status =
+        replication::FencePeer(server_.log_, request.member_index, request.generation);
+    status.IsOk() ? SendReply(std::string()) : SendReply(status);
   }
 
   bool IsManagerPrimary() const {

@@ -8,6 +8,7 @@
 #include "cluster/administration.h"
 #include "cluster/config_file.h"
 #include "cluster/data_directory.h"
+#include "cluster/fencing.h"
 #include "cluster/files.h"
 #include "cluster/launcher.h"
 #include "cluster/membership.h"
@@ -139,6 +140,20 @@ Result<cluster::StopLock> WaitForStopLock(const Config& config, NodeId member, D
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "stopping {} would stop its group, because {}: pass --force to accept that",
                    member.GetName(), status.GetError().message);
+}
+
+// `config` has the successors of `members`.
+Status FenceUnlessConfirmed(const ClusterOptions& options, const Config& config,
+                            const std::vector<NodeId>& members) {
+  if (options.is_confirmed) return {};
+  const Status status =
+      FenceReplacedMembers(config, members, std::chrono::seconds(options.quorum_timeout_s));
+  if (status.IsOk()) return {};
+  return MakeError(status.GetError().code,
+                   "{}. If the replaced machine ever started with its data, commits could be lost. "
+                   "Bring back the missing members, or run `snapshard cluster recover-group`, or "
+                   "destroy that data and pass --old-data-destroyed",
+                   status.GetError().message);
 }
 
 Status PromoteAndReport(const Config& config, NodeId target) {
@@ -332,6 +347,7 @@ Status ReplaceMember(const ClusterOptions& options) {
   RETURN_IF_ERROR(cluster::ReplaceMember(new_config, member, host,
                                          options.first_port.value_or(config.GetFirstPort())));
   RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
+  RETURN_IF_ERROR(FenceUnlessConfirmed(options, new_config, {member}));
   return PublishNewNode(new_config, member);
 }
 
@@ -359,6 +375,7 @@ Status ReplaceHost(const ClusterOptions& options) {
   }
   RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
   RETURN_IF_ERROR(CheckPorts(new_config, members));
+  RETURN_IF_ERROR(FenceUnlessConfirmed(options, new_config, members));
   RETURN_IF_ERROR(PublishConfig(new_config, members, options.target_host));
   // The agent starts a data member once the managers have logged its generation.
   std::vector<NodeId> started_members = members;

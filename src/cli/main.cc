@@ -35,7 +35,7 @@ class ClusterCommand {
   }
 
   template <typename T>
-  ClusterCommand& AddOption(const std::string& name, T ClusterOptions::* member,
+  ClusterCommand& AddOption(const std::string& name, T ClusterOptions::*member,
                             const std::string& description, const CLI::Validator& validator = {}) {
     CLI::Option* option = app_.add_option(name, (*options_).*member, description)->check(validator);
     if constexpr (std::is_same_v<T, std::vector<std::string>>) option->delimiter(',');
@@ -43,13 +43,13 @@ class ClusterCommand {
   }
 
   template <typename T>
-  ClusterCommand& AddRequiredOption(const std::string& name, T ClusterOptions::* member,
+  ClusterCommand& AddRequiredOption(const std::string& name, T ClusterOptions::*member,
                                     const std::string& description) {
     AddOption(name, member, description).app_.get_option(name)->required();
     return *this;
   }
 
-  ClusterCommand& AddFlag(const std::string& name, bool ClusterOptions::* member,
+  ClusterCommand& AddFlag(const std::string& name, bool ClusterOptions::*member,
                           const std::string& description) {
     app_.add_flag(name, (*options_).*member, description);
     return *this;
@@ -73,6 +73,14 @@ class ClusterCommand {
   ClusterCommand& AddZoneRiskFlag() {
     return AddFlag("--allow-zone-risk", &ClusterOptions::allows_zone_risk,
                    "Accept that one zone's loss would stop a group or all coordinators");
+  }
+
+  ClusterCommand& AddFencingOptions() {
+    return AddFlag("--old-data-destroyed", &ClusterOptions::is_confirmed,
+                   "Confirm that no copy of the replaced data directories can ever start again")
+        .AddOption("--timeout", &ClusterOptions::quorum_timeout_s,
+                   "Seconds to wait until the two other members show three voters (default 15)",
+                   CLI::Range(0, 86'400));
   }
 
   ClusterCommand& AddTimeout() {
@@ -181,6 +189,7 @@ void AddMaintenanceCommands(CLI::App& app) {
   AddCommand(app, "replace-member", "Move a lost member to a new machine", ReplaceMember)
       .AddNodeName()
       .AddRequiredOption("--host", &ClusterOptions::host, "The new machine: HOST or HOST@ZONE")
+      .AddFencingOptions()
       .AddZoneRiskFlag()
       .AddPort();
   AddCommand(app, "recover-group", "Rebuild a group from its last member and the archive",
@@ -224,6 +233,7 @@ void AddHostCommands(CLI::App& app) {
              "Start a dead host's members on this machine, without the managers", ReplaceHost)
       .AddTargetHost()
       .AddRequiredOption("--host", &ClusterOptions::host, this_host_description)
+      .AddFencingOptions()
       .AddZoneRiskFlag()
       .AddPort();
 }

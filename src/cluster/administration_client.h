@@ -53,10 +53,19 @@ struct LogRequirementRequest {
   SNAPSHARD_ADDED_IN(6)
 };
 
+// The arguments of replication::FencePeer(). Generation 0 only checks the voters.
+struct FenceRequest {
+  uint16_t member_index = 0;
+  uint32_t generation = 0;
+  SNAPSHARD_FIELDS(member_index, generation)
+  SNAPSHARD_ADDED_IN(6)
+};
+
 // A link has one outstanding request at most.
 using AdministrationRequest =
     std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest, ResizeRequest,
-                 StopLockRequest, HostReport, HostStateRequest, LogRequirementRequest>;
+                 StopLockRequest, HostReport, HostStateRequest, LogRequirementRequest,
+                 FenceRequest>;
 
 struct AdministrationReply {
   Status status;

@@ -57,6 +57,16 @@ Result<boost::json::object> ReadIdentity(const Path& path) {
   return identity.get_object();
 }
 
+std::optional<uint32_t> FindIdentityField(const Config& config, NodeId node_id,
+                                          std::string_view key) {
+  Result<boost::json::object> identity = ReadIdentity(config.GetDataDirectory(node_id));
+  if (!identity.IsOk() || (*identity)["cluster_id"] != MakeIdentity(config, node_id)["cluster_id"])
+    return std::nullopt;
+  boost::json::error_code error;
+  const auto value = (*identity)[key].to_number<uint32_t>(error);
+  return error ? std::nullopt : std::optional(value);
+}
+
 // Returns the directory's format version, which need not be the expected one.
 Result<ClusterVersion> CheckIdentity(const Path& path, boost::json::object expected_identity) {
   ASSIGN_OR_RETURN(boost::json::object identity, ReadIdentity(path));
@@ -145,12 +155,11 @@ Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending) {
 }
 
 std::optional<uint32_t> FindDirectoryGeneration(const Config& config, NodeId member) {
-  Result<boost::json::object> identity = ReadIdentity(config.GetDataDirectory(member));
-  if (!identity.IsOk() || (*identity)["cluster_id"] != MakeIdentity(config, member)["cluster_id"])
-    return std::nullopt;
-  boost::json::error_code error;
-  const auto generation = (*identity)["generation"].to_number<uint32_t>(error);
-  return error ? std::nullopt : std::optional(generation);
+  return FindIdentityField(config, member, "generation");
+}
+
+std::optional<ClusterVersion> FindDirectoryVersion(const Config& config, NodeId node_id) {
+  return FindIdentityField(config, node_id, "format_version");
 }
 
 Status RemoveDataDirectory(const Config& config, NodeId node_id) {

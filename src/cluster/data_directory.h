@@ -57,6 +57,8 @@ Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending);
 
 // Returns the generation of the member's directory, unless this cluster has none on this machine.
 std::optional<uint32_t> FindDirectoryGeneration(const Config& config, NodeId member);
+// Returns its format version, under the same condition.
+std::optional<ClusterVersion> FindDirectoryVersion(const Config& config, NodeId node_id);
 // An interruption leaves either the whole directory, or files that the next call removes.
 Status RemoveDataDirectory(const Config& config, NodeId node_id);
 

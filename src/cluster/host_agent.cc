@@ -142,6 +142,9 @@ class HostAgent {
     report.is_ready = status.is_ready;
     if (status.state == NodeState::kPrimary && status.group_view)
       report.standbys = DescribeStandbys(*status.group_view);
+    for (uint16_t index = 0; status.group_view && index < kMemberCount; ++index) {
+      if (status.group_view->non_voters[index]) report.non_voter_index = index;
+    }
     return report;
   }
 

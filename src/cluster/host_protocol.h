@@ -49,8 +49,9 @@ struct MemberReport {
   bool is_ready = false;
   // Set on a primary, by member index.
   std::optional<std::array<StandbyHealth, kMemberCount>> standbys;
+  std::optional<uint16_t> non_voter_index;  // According to this member's log.
 
-  SNAPSHARD_FIELDS(node_id, generation, store_size, is_running, is_ready, standbys)
+  SNAPSHARD_FIELDS(node_id, generation, store_size, is_running, is_ready, standbys, non_voter_index)
 };
 
 // A download of the store of `member`, which still runs on a draining host, by its next host.

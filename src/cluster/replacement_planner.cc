@@ -153,7 +153,15 @@ bool ReplacementPlanner::IsBlockingGroup(NodeId member) const {
 }
 
 Status ReplacementPlanner::CheckCanMove(NodeId member) const {
-  if (IsBlockingGroup(member)) return {};
+  if (IsBlockingGroup(member)) {
+    for (const NodeId peer : ListPeers(member)) {
+      if (FindMemberReport(peer)->non_voter_index.value_or(member.index) == member.index) continue;
+      return MakeObstacle(
+          "it is one of only two voters: bring it back, or run `snapshard cluster recover-group`, "
+          "or destroy its data and run `snapshard cluster replace-member --old-data-destroyed`");
+    }
+    return {};
+  }
   const MemberReport* primary = FindPrimaryReport(member);
   if (primary == nullptr) return MakeObstacle("no agent reports a primary of its group");
   if (primary->node_id == member) return MakeObstacle("it is still the primary");

@@ -26,8 +26,8 @@ struct Replacement {
 };
 
 // Decides from the agents' reports which member moves to which host, without I/O. It belongs to one
-// term of the manager primary. A replacement is safe whenever it happens: to its group, it is a
-// member that has lost its disk.
+// term of the manager primary. To its group, a replacement is a member that has lost its disk. It
+// never chooses one of only two voters.
 class ReplacementPlanner {
  public:
   // `config` and `host_states` must outlive it, and may change between the calls.

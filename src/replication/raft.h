@@ -146,6 +146,8 @@ class Raft {
   void AssignPrimary(MemberIndex target);
   std::optional<PlacementReport> TakePlacementReport() { return placement_.TakeReport(); }
   void MovePrimary(const HandoverRequest& request);
+  // As in fencing.h. Requires: that peer is not one of only two voters.
+  void FencePeer(MemberIndex member_index, uint32_t generation);
   // Steps down and enters `term`, if that is higher than the current one.
   void AdoptTerm(Term term);
 
@@ -268,7 +270,7 @@ class Raft {
   void HandleVoteRequest(Peer& peer, const VoteRequest& request);
   void HandleVoteReply(Peer& peer, const VoteReply& reply);
   bool CanVoteAsRecovered(const Peer& candidate, LogPosition last) const;
-  bool HasWonElection(Vote Peer::* vote) const;
+  bool HasWonElection(Vote Peer::*vote) const;
 
   // raft_primary.cc
   void BecomePrimary();

@@ -61,6 +61,15 @@ std::optional<VoterRemoval> Raft::ChooseVoters() {
   return VoterRemoval{peer.index, /*is_joint=*/can_join};
 }
 
+// The Hello precedes every later append, so a later commit proves that both have saved it.
+void Raft::FencePeer(MemberIndex member_index, uint32_t generation) {
+  if (generation <= state_.generations[member_index]) return;
+  Generations generations = state_.generations;
+  generations[member_index] = generation;
+  RecordGenerations(generations);
+  for (const Peer& peer : peers_) SendHello(peer, /*needs_reply=*/false);
+}
+
 // The reply shows that the non-voter has saved them.
 void Raft::AnnounceGenerations(Peer& peer) {
   if (!peer.is_connected || peer.last_hello.generations == state_.generations ||

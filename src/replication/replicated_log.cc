@@ -8,6 +8,7 @@
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "replication/eraser.h"
+#include "replication/fencing.h"
 #include "replication/log_repair.h"
 #include "replication/log_retention.h"
 #include "replication/log_store.h"
@@ -83,6 +84,7 @@ class GroupMember final : public ReplicatedLog,
     batch_call_.Schedule();
   }
   void AdvanceTerm(Term term) override;
+  Status FencePeer(MemberIndex member_index, uint32_t generation);
   LogBounds GetBounds() const override {
     return {GetRetainedBaseIndex(raft_, store_), raft_.GetApplicableIndex(), applied_index_,
             state_machine_.GetDurableIndex()};
@@ -302,6 +304,21 @@ void GroupMember::TransferPrimary(std::optional<uint16_t> member_index) {
 void GroupMember::AssignPrimary(uint16_t member_index) {
   raft_.AssignPrimary(member_index);
   batch_call_.Schedule();
+}
+
+// A joint state counts, because the peer may already have logged the entry with two voters.
+Status GroupMember::FencePeer(MemberIndex member_index, uint32_t generation) {
+  if (const MemberIndex non_voter = raft_.FindNonVoter().value_or(member_index);
+      non_voter != member_index) {
+    const NodeId self = environment_.node_id;
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "{} is one of only two voters, because {} is no voter",
+                     NodeId{self.role, self.group, member_index}.GetName(),
+                     NodeId{self.role, self.group, non_voter}.GetName());
+  }
+  raft_.FencePeer(member_index, generation);
+  batch_call_.Schedule();
+  return {};
 }
 
 void GroupMember::AdvanceTerm(Term term) {
@@ -626,6 +643,11 @@ void GroupMember::Stop(const Status& reason) {
 }
 
 }  // namespace
+
+Status FencePeer(ReplicatedLog& log, uint16_t member_index, uint32_t generation) {
+  return dynamic_cast<GroupMember&>(log).FencePeer(member_index, generation);
+}
+
 }  // namespace snapshard::replication
 
 namespace snapshard {

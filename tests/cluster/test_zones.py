@@ -44,12 +44,13 @@ def test_replace_member_keeps_the_spread_unless_the_risk_is_accepted(run_command
     assert result.returncode == 1
     assert "the loss of zone c would stop group manager: pass --allow-zone-risk" in result.stderr
     assert get_risks(run_command) == []
-    run_command("replace-member", "manager-0", "--host", "127.0.0.15@c", "--allow-zone-risk")
-    run_command("replace-member", "data-1-0", "--host", "127.0.0.16@b")
+    run_command("replace-member", "manager-0", "--host", "127.0.0.15@c", "--allow-zone-risk",
+                "--old-data-destroyed")
+    run_command("replace-member", "data-1-0", "--host", "127.0.0.16@b", "--old-data-destroyed")
     assert get_risks(run_command) == [
         {"zone": "c", "groups": ["manager"], "loses_all_coordinators": False}]
     assert "Warning: the loss of zone c would stop group manager\n" in run_command("status").stdout
-    run_command("replace-member", "manager-0", "--host", "127.0.0.16")
+    run_command("replace-member", "manager-0", "--host", "127.0.0.16", "--old-data-destroyed")
     assert get_risks(run_command) == []
 
 

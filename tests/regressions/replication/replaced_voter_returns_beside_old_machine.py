@@ -1,10 +1,9 @@
 """If one of two voters was replaced, and later returns while the other has an old disk and an old configuration, the two form a second group.
 
-Open: see docs/known-issues.md.
 Severity: data loss
-Trigger: four faults
+Trigger: four faults (--control confirms the replacement, and gives the other voter the new configuration)
 Promise: P1
-Expected: the replaced member is never elected, and helps to elect nobody.
+Expected: replace-member refuses, and the group keeps its commits. A replaced member is never elected, and helps to elect nobody.
 Got: the two elect a primary that lacks the commits since the replacement.
 Cause: with two voters, a restarted member awaits only the other one (src/replication/raft_voters.cc), and neither knows of the replacement.
 """
@@ -13,6 +12,18 @@ import shutil
 
 import storage_support
 import support
+
+
+def check_return_of_old_machine(cluster, directory):
+    """The same faults after a refusal."""
+    cluster.kill_all_nodes()
+    shutil.rmtree(storage_support.get_data_directory(cluster, "manager-1"))
+    directory.with_suffix(".old").rename(directory)
+    for node in cluster.get_nodes():
+        if node["name"] != "manager-2":
+            cluster.run_command("start", node["name"])
+    outcome = storage_support.run_with_retries(cluster.urls[0], "INSERT INTO entries VALUES (1) ON CONFLICT DO NOTHING", 60)
+    return [] if outcome == () else [f"the INSERT into the committed table gave {outcome}"]
 
 
 def reproduce(is_control):
@@ -25,7 +36,11 @@ def reproduce(is_control):
         old_config = config_file.read_text()
         storage_support.kill_node(cluster, "manager-0")
         directory.rename(directory.with_suffix(".old"))
-        cluster.run_command("replace-member", "manager-0", "--host", "127.0.0.1")
+        options = ["--old-data-destroyed"] if is_control else ["--timeout", 0]
+        result = cluster.run_command("replace-member", "manager-0", "--host", "127.0.0.1", *options, check=is_control)
+        if result.returncode != 0:
+            assert "one of only two voters" in result.stderr, result.stderr
+            return check_return_of_old_machine(cluster, directory)
         cluster.run_command("start", "manager-0")
         assert storage_support.run_with_retries(cluster.urls[0], "INSERT INTO entries VALUES (1) ON CONFLICT DO NOTHING", 60) == ()
 

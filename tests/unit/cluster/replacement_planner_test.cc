@@ -47,6 +47,7 @@ class ReplacementPlannerTest : public testing::Test {
       primary = primary.value_or(other);
     }
     if (primary == member && have_primaries_) report.standbys = standbys;
+    if (member.index == 0) report.non_voter_index = non_voter_index_;
     return report;
   }
 
@@ -76,6 +77,7 @@ class ReplacementPlannerTest : public testing::Test {
   ReplacementPlanner planner_{config_, host_states_};
   std::map<std::string, HostReport> hosts_;  // Those that run.
   std::set<NodeId> seeding_members_;
+  std::optional<uint16_t> non_voter_index_;  // In the log of each group's member 0 only.
   bool have_primaries_ = true;
   bool are_prefetches_complete_ = true;
   Duration now_{};
@@ -197,6 +199,17 @@ TEST_F(ReplacementPlannerTest, GroupsWithoutAPrimaryAreRepairedAtOnceOnlyForALos
   have_primaries_ = false;
   EXPECT_EQ(RunFor(300s), Targets());
   host_states_["c0"] = HostState::kLost;
+  EXPECT_EQ(RunFor(9s).size(), 9);
+}
+
+TEST_F(ReplacementPlannerTest, ALostHostKeepsAMemberThatIsOneOfOnlyTwoVoters) {
+  AddHost("c1", 9);
+  hosts_.erase("c0");
+  have_primaries_ = false;
+  host_states_["c0"] = HostState::kLost;
+  non_voter_index_ = 1;
+  EXPECT_EQ(RunFor(300s), Targets());
+  non_voter_index_ = 2;
   EXPECT_EQ(RunFor(9s).size(), 9);
 }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replication/replicated_log.h"
+
+namespace snapshard::replication {
+
+// Durably makes `log` refuse each generation of the peer `member_index` below `generation`, as the
+// first message of that peer's successor would. Fails with 55000, and changes nothing, if that peer
+// is or may be one of only two voters.
+Status FencePeer(ReplicatedLog& log, uint16_t member_index, uint32_t generation);
+
+}  // namespace snapshard::replication
