@@ -102,8 +102,9 @@ class AdministrationServer::CommandLink final : private LinkHandler {
           MakeError(sql_state::kProtocolViolation, "member_index is {}", request.member_index));
     }
     const Status status =
-        replication::FencePeer(server_.log_, request.member_index, request.generation);
-    status.IsOk() ? SendReply(std::string()) : SendReply(status);
+        replication::FencePeer(server_.log_, request.member_index, request.generation,
+                               lifetime_.Guard([this] { SendReply(std::string()); }));
+    if (!status.IsOk()) SendReply(status);
   }
 
   bool IsManagerPrimary() const {

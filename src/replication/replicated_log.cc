@@ -84,7 +84,7 @@ class GroupMember final : public ReplicatedLog,
     batch_call_.Schedule();
   }
   void AdvanceTerm(Term term) override;
-  Status FencePeer(MemberIndex member_index, uint32_t generation);
+  Status FencePeer(MemberIndex member_index, uint32_t generation, Function<void()> on_saved);
   LogBounds GetBounds() const override {
     return {GetRetainedBaseIndex(raft_, store_), raft_.GetApplicableIndex(), applied_index_,
             state_machine_.GetDurableIndex()};
@@ -235,7 +235,8 @@ class GroupMember final : public ReplicatedLog,
   std::string encoding_buffer_;
   int pending_save_count_ = 0;
   std::vector<HeldMessage> held_messages_;
-  std::unique_ptr<Worker> disk_usage_worker_;  // Null until the log first grows long.
+  std::vector<Function<void()>> save_callbacks_;  // Called once no save is pending.
+  std::unique_ptr<Worker> disk_usage_worker_;     // Null until the log first grows long.
 };
 
 GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions& options,
@@ -307,7 +308,8 @@ void GroupMember::AssignPrimary(uint16_t member_index) {
 }
 
 // A joint state counts, because the peer may already have logged the entry with two voters.
-Status GroupMember::FencePeer(MemberIndex member_index, uint32_t generation) {
+Status GroupMember::FencePeer(MemberIndex member_index, uint32_t generation,
+                              Function<void()> on_saved) {
   if (const MemberIndex non_voter = raft_.FindNonVoter().value_or(member_index);
       non_voter != member_index) {
     const NodeId self = environment_.node_id;
@@ -318,6 +320,7 @@ Status GroupMember::FencePeer(MemberIndex member_index, uint32_t generation) {
   }
   raft_.FencePeer(member_index, generation);
   batch_call_.Schedule();
+  pending_save_count_ == 0 ? on_saved() : save_callbacks_.push_back(std::move(on_saved));
   return {};
 }
 
@@ -355,6 +358,7 @@ void GroupMember::SaveState(const DurableState& state) {
     for (const HeldMessage& message : std::exchange(held_messages_, {})) {
       links_[message.receiver]->Send(message.bytes);
     }
+    for (Function<void()>& callback : std::exchange(save_callbacks_, {})) callback();
   });
 }
 
@@ -644,8 +648,9 @@ void GroupMember::Stop(const Status& reason) {
 
 }  // namespace
 
-Status FencePeer(ReplicatedLog& log, uint16_t member_index, uint32_t generation) {
-  return dynamic_cast<GroupMember&>(log).FencePeer(member_index, generation);
+Status FencePeer(ReplicatedLog& log, uint16_t member_index, uint32_t generation,
+                 Function<void()> on_saved) {
+  return dynamic_cast<GroupMember&>(log).FencePeer(member_index, generation, std::move(on_saved));
 }
 
 }  // namespace snapshard::replication
