@@ -356,7 +356,7 @@ No rule within the group can help: B and the old A have exactly the states of an
 | Other groups confirm the generations | Rejected for the managers: with three hosts, the machines of A and B hold two members of every group, all equally old |
 | **The agent starts a data member only after the managers have confirmed its generations** | Chosen. A data group serves nothing without the managers. If both wait for one host, their elections no longer overlap, which costs about 1 s |
 
-The managers' own case stays a known issue. It needs a command, because the managers cannot replace one of their two voters. The simulation now gives a member the generations only while a replaced machine of its group runs
+The managers' own case needs a command, because the managers cannot replace one of their two voters. The commands [now refuse that](fencing.md). The simulation now gives a member the generations only while a replaced machine of its group runs
 with two voters in its log, which is the agent's rule. In all other cases the peers must tell it, as at 0.5.0.
 
 A second review, model-run and by reading, agrees that the first change hid a loss, and that no rule within the group can prevent it. The present exception is narrower, and still weaker than at 0.5.0, in two ways:

@@ -4,6 +4,7 @@
 
 #include "cluster/administration.h"
 #include "common/logging.h"
+#include "replication/fencing.h"
 
 namespace snapshard::cli {
 namespace {
@@ -60,8 +61,14 @@ void MembershipServer::ReplaceMember() {
   if (!replacement) return;
   const auto& [member, host] = *replacement;
   cluster::Config config = config_;
-  if (const Status status = cluster::ReplaceMember(config, member, host, config.GetFirstPort());
-      !status.IsOk())
+  Status status = cluster::ReplaceMember(config, member, host, config.GetFirstPort());
+  // No agent confirms a manager's generations. This fences with the lowest new generation, which a
+  // command would choose if the proposal were lost.
+  if (status.IsOk() && member.role == NodeRole::kManager) {
+    status = replication::FencePeer(manager_.GetLog(), member.index,
+                                    config.nodes.at(member).generation, [] {});
+  }
+  if (!status.IsOk())
     return LogWarning("cannot move {} to host {}: {}", member.GetName(), host, status.ToString());
   constexpr uint32_t kStep = cluster::kAutomaticGenerationStep;
   config.nodes.at(member).generation = (config_.nodes.at(member).generation / kStep + 1) * kStep;

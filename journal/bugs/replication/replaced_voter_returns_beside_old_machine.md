@@ -9,6 +9,6 @@ Found by a model-run review of [a change of the simulation's fault model](../../
 - Got: the two elect a primary that lacks the commits since the replacement.
 - Cause: with two voters, a restarted member awaits only the other one (src/replication/raft_voters.cc), and neither knows of the replacement.
 
-Fix: for data groups, the agent confirms the membership before a start. None for the managers, or without agents.
+Fix: one of two voters is replaced only after the operator has confirmed that its data is destroyed. Any other member is [fenced](../../fencing.md) first. For data groups, the agent also confirms the membership before a start.
 
 Test: `tests/regressions/replication/replaced_voter_returns_beside_old_machine.py`.
