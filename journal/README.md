@@ -85,6 +85,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Which archived entries a restored step may rely on](confirmed-entries.md)
 - [What the archive assumed of its store, and incremental base backups](object-store-assumptions.md)
 - [Recovering a group after the loss of its majority](group-recovery.md)
+- [Replacing one of two voters](fencing.md)
 - [A standby follows a resize of its source](standby-resize.md)
 
 ## SQL

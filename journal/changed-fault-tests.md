@@ -361,5 +361,5 @@ with two voters in its log, which is the agent's rule. In all other cases the pe
 
 A second review, model-run and by reading, agrees that the first change hid a loss, and that no rule within the group can prevent it. The present exception is narrower, and still weaker than at 0.5.0, in two ways:
 
-- `HasReplacedVoterOfTwo()` does not test the role, and the simulation has no agents. So it also gives the generations to a manager, which no agent does. Passing seeds say nothing about the known issue; only its script covers that.
-- The agent's rule is assumed there, and tested only on real processes: a data member does not start without a manager primary. It is off while the first manager that answers is at cluster version 5, as one on an image from before `raise-version` is. That case was not run.
+- `HasReplacedVoterOfTwo()` does not test the role, and the simulation has no agents. So it also gives the generations to a manager, which no agent does. Passing seeds say nothing about that bug; only its script covers that.
+- The agent's rule is assumed there, and tested only on real processes: a data member does not start without a manager primary. It is off while the first manager that answers is at cluster version 5, as one on an image from before `raise-version` is. That case was not run. The rule now also holds on each host that has a saved membership.

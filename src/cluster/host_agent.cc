@@ -81,7 +81,9 @@ class HostAgent {
       LogChange("read the configuration", ReadConfig());
       reply_ = {};
       const Status report_status = ExchangeReport();
-      needs_confirmation_ = !report_status.HasCode(sql_state::kFeatureNotSupported);
+      // A manager on an old image can answer with an earlier cluster version.
+      needs_confirmation_ =
+          !report_status.HasCode(sql_state::kFeatureNotSupported) || HasSavedMembership(config_);
       LogChange("report to the managers", report_status);
       LogChange("prefetch a store", UpdatePrefetch());
       LogChange("reload the nodes", ReloadNodes());
