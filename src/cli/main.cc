@@ -35,7 +35,7 @@ class ClusterCommand {
   }
 
   template <typename T>
-  ClusterCommand& AddOption(const std::string& name, T ClusterOptions::*member,
+  ClusterCommand& AddOption(const std::string& name, T ClusterOptions::* member,
                             const std::string& description, const CLI::Validator& validator = {}) {
     CLI::Option* option = app_.add_option(name, (*options_).*member, description)->check(validator);
     if constexpr (std::is_same_v<T, std::vector<std::string>>) option->delimiter(',');
@@ -43,13 +43,13 @@ class ClusterCommand {
   }
 
   template <typename T>
-  ClusterCommand& AddRequiredOption(const std::string& name, T ClusterOptions::*member,
+  ClusterCommand& AddRequiredOption(const std::string& name, T ClusterOptions::* member,
                                     const std::string& description) {
     AddOption(name, member, description).app_.get_option(name)->required();
     return *this;
   }
 
-  ClusterCommand& AddFlag(const std::string& name, bool ClusterOptions::*member,
+  ClusterCommand& AddFlag(const std::string& name, bool ClusterOptions::* member,
                           const std::string& description) {
     app_.add_flag(name, (*options_).*member, description);
     return *this;

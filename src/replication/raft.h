@@ -270,7 +270,7 @@ class Raft {
   void HandleVoteRequest(Peer& peer, const VoteRequest& request);
   void HandleVoteReply(Peer& peer, const VoteReply& reply);
   bool CanVoteAsRecovered(const Peer& candidate, LogPosition last) const;
-  bool HasWonElection(Vote Peer::*vote) const;
+  bool HasWonElection(Vote Peer::* vote) const;
 
   // raft_primary.cc
   void BecomePrimary();

@@ -1,6 +1,5 @@
 """If one of two voters was replaced, and later returns while the other has an old disk and an old configuration, the two form a second group.
 
-Open: see docs/known-issues.md.
 Severity: data loss
 Trigger: four faults (--control confirms the replacement, and gives the other voter the new configuration)
 Promise: P1
