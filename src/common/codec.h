@@ -341,6 +341,7 @@ class Decoder {
 
   template <typename Container>
   void ReadContainer(Container& container) {
+    container.clear();  // A member can have default elements.
     const uint64_t count = ReadVarint();
     // An element takes at least one byte, so `count` cannot cause unbounded allocation.
     if (count > input_.size()) return Fail();

@@ -77,6 +77,16 @@ TEST(CodecTest, DecodesEveryCombinationOfOlderVersions) {
   }
 }
 
+struct SearchPath {
+  std::vector<std::string> schemas = {"public"};
+  SNAPSHARD_FIELDS(schemas)
+};
+
+TEST(CodecTest, ReplacesTheDefaultElementsOfAContainer) {
+  for (const SearchPath& path : {SearchPath{{"ledger"}}, SearchPath{std::vector<std::string>()}})
+    EXPECT_EQ(Decode<SearchPath>(Encode(path))->schemas, path.schemas);
+}
+
 TEST(CodecTest, NoVarintIsReadAsAMarker) {
   // The zero after the item is the second byte of a marker.
   for (uint64_t id = 0; id < 40'000; ++id) {

@@ -31,7 +31,7 @@ struct CallCatalog {
 struct CallDefinition {
   std::string catalog_digest;  // The SHA-256 of the fragment with the CallCatalog.
   ObjectId routine_id = 0;
-  sql::AccessContext access{.search_path = {}};  // The decoder appends to a container.
+  sql::AccessContext access;
   BucketMap bucket_map;
   // The TableAccess::kinds that the coordinator records before the call. It may have no others.
   std::map<ObjectId, uint8_t> access_kinds;
