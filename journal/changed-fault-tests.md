@@ -363,3 +363,32 @@ A second review, model-run and by reading, agrees that the first change hid a lo
 
 - `HasReplacedVoterOfTwo()` does not test the role, and the simulation has no agents. So it also gives the generations to a manager, which no agent does. Passing seeds say nothing about that bug; only its script covers that.
 - The agent's rule is assumed there, and tested only on real processes: a data member does not start without a manager primary. It is off while the first manager that answers is at cluster version 5, as one on an image from before `raise-version` is. That case was not run. The rule now also holds on each host that has a saved membership.
+
+## The other changes from 17036ba7 to 68f8bfb1
+
+Model-run and by reading, by a tester that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FaultInjector::BeginDataLoss()` | See [Two voters](#two-voters) | Weaker than at 0.5.0, as said there. No random test loses two disks of a group at once, which the bug below needs |
+| `replaced_voter_returns_beside_old_machine.py` | It accepts a refusal of `replace-member` | As strict under the new precondition, but no longer the same scenario: after a refusal there is no successor. The second group remains possible after a false confirmation |
+| `test_zones.py` | `--old-data-destroyed` | As strict on zones. The refusal for the zone risk still runs without the flag |
+| `tests/faults/run.py` | The checker reads two directories in place of all | As strict: every `HistoryWriter` writes to one of them |
+| `test_constraints_under_faults.py` | `enable_seqscan = off` | As strict: it still asserts that the index is read |
+| `test_standby.py`, `StandbyTest.FollowsAResizeOrStopsAtItBelowVersion6` | The standby must follow a resize | Stricter. The old assertions remain below version 6, in the simulation only |
+| `RandomStandbyTest` | A variant with resizes | The old one draws the same numbers. The new one has an eighth of the fault rate on the source |
+| `test_an_imported_snapshot_hides_later_commits` | 42P01 for a later table, in place of 40001 for the import | As strict for the new behavior |
+| `test_migrate.py` | The load pauses 10 ms before each write, and 300 commits after each wait. The move back is killed at its phase, not at its first fence | **Weaker load than its first form**: a late step can run without writes, and no test has a source that outruns the stream. The checks are unchanged. The fences are now one transaction |
+| `test_role_limits.py` | `max_query_memory` replaces `max_work_mem` | As strict: the sort still passes without the limit, and must spill with it |
+| `RandomCallTest`, `RandomSqlTest` | Calls, increments and temporary tables | `RandomSqlTest` is unchanged. Only a connection with temporary tables may get a FATAL of class 08. A call's error of class 23 is not checked for its cause |
+| `RandomTrialTest` | It became `RandomStatisticsTest` | As strict: the same faults, with five reports in place of two. Trials are gone |
+| `SeverePausesMoveAPrimaryWithinSeconds`, `round_trip_test.cc`, `WithdrawnEarlyPrepareMakesItsIncrementPendingAgain`, `test_verify.py`, the mutation catalog | Tighter limits, and more cases | Stricter |
+| `FirstClientRetryTest` | One provisional begin in place of none | As strict for the new behavior, with the same results |
+
+### The fencing
+
+With one lost disk at a time and a true confirmation, the review found no second group. Beyond that:
+
+- Two lost disks need no replacement to [elect without the third](bugs/replication/two_old_disks_elect_without_third.md). That ran on real processes, and 0.5.0 passes it.
+- By reading, a replaced machine with an empty directory and its old configuration can act as one of those two. The manual now says so.
+- By reading, the refusal trusts the peers' logs. If the other voter has just lost its data, and the non-voter has returned, both show three voters, and the command replaces the only current copy. After a power loss the peers look the same, so the manual states that precondition.
