@@ -19,20 +19,28 @@ namespace {
 using archive::FormatTimestamp;
 using archive::GroupArchive;
 
+constexpr std::chrono::seconds kPollInterval{1};
+
 struct CommandOptions {
   cluster::Config source;  // Only its archive settings are used.
   std::string cluster_id;
   std::optional<std::string> time;
   archive::RestoreTarget target;  // Without `time`.
   ClusterOptions new_cluster;
-  int timeout_s = 86'400;
+  int timeout_s = 0;  // Only `archive backup` waits.
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 };
 
 // `archive` is that of the selected cluster's managers.
 using Action = Status (*)(const CommandOptions& options, const GroupArchive& archive);
 
-Result<GroupArchive> SelectCluster(archive::ObjectStore& store, const std::string& cluster_id) {
-  ASSIGN_OR_RETURN(const std::vector<GroupArchive> archives, ListClusters(store));
+bool HasTimedOut(const CommandOptions& options) {
+  return std::chrono::steady_clock::now() - options.start_time >=
+         std::chrono::seconds(options.timeout_s);
+}
+
+Result<GroupArchive> SelectCluster(const std::vector<GroupArchive>& archives,
+                                   const std::string& cluster_id) {
   if (archives.empty()) return MakeError(sql_state::kUndefinedObject, "the archive is empty");
   if (archives.size() == 1 && cluster_id.empty()) return archives.front();
   std::vector<std::string> ids;
@@ -44,12 +52,26 @@ Result<GroupArchive> SelectCluster(archive::ObjectStore& store, const std::strin
                    "--cluster-id must name a cluster of the archive: {}", fmt::join(ids, ", "));
 }
 
+// A cluster appears in the archive with its first upload, which follows its start.
+Result<GroupArchive> WaitForCluster(archive::ObjectStore& store, const CommandOptions& options) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    ASSIGN_OR_RETURN(const std::vector<GroupArchive> archives, ListClusters(store));
+    if (!archives.empty() || HasTimedOut(options))
+      return SelectCluster(archives, options.cluster_id);
+    if (is_first_attempt) {
+      fmt::print(stderr, "The archive is empty. Waiting up to {} s for a cluster's first upload.\n",
+                 options.timeout_s);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 Status RunAction(Action action, CommandOptions& options) {
   // Paths are relative to the working directory.
   options.source.file = std::filesystem::current_path() / ".";
   ASSIGN_OR_RETURN(const auto store, CreateObjectStore(options.source));
   store->EnableVersionActivation();
-  ASSIGN_OR_RETURN(const GroupArchive archive, SelectCluster(*store, options.cluster_id));
+  ASSIGN_OR_RETURN(const GroupArchive archive, WaitForCluster(*store, options));
   return action(options, archive);
 }
 
@@ -85,9 +107,7 @@ Status CheckArchive(const CommandOptions& options, const GroupArchive& archive) 
 
 Status TakeBaseBackup(const CommandOptions& options, const GroupArchive& archive) {
   ASSIGN_OR_RETURN(const archive::BackupNumber number, RequestBaseBackup(archive));
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.timeout_s);
-  for (; std::chrono::steady_clock::now() < deadline;
-       std::this_thread::sleep_for(std::chrono::seconds(1))) {
+  for (; !HasTimedOut(options); std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const auto backups, archive.ListManifests());
     if (backups.empty() || backups.back().number < number) continue;
     fmt::print("Base backup {}: {}\n", backups.back().number, FormatTimestamp(backups.back().time));
@@ -193,7 +213,8 @@ void AddArchiveCommands(CLI::App& parent, void (*handle_result)(const Status&)) 
   add_command("list", "Print the base backups and the latest restorable point", ListArchive);
   add_command("check", "Read the whole archive, and report gaps and damage", CheckArchive);
   add_command("backup", "Make the running cluster write a base backup now", TakeBaseBackup)
-      .add_option("--timeout", options->timeout_s, "Seconds to wait for it (default 86400)")
+      .preparse_callback([options](size_t /*argument_count*/) { options->timeout_s = 86'400; })
+      ->add_option("--timeout", options->timeout_s, "Seconds to wait for it (default 86400)")
       ->check(CLI::NonNegativeNumber);
   AddRestoreOptions(
       add_command("restore", "Create this machine's members of a new cluster", RestoreCluster),

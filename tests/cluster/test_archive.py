@@ -4,12 +4,13 @@ import datetime
 import re
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.archive import Archive, enable_archive, read_transaction_id, read_transfer_ids
-from support.cluster import reserve_cluster, wait_until
+from support.cluster import BINARY, reserve_cluster, wait_until
 from support.object_store import run_object_store
 from support.wallet import run_transfers
 
@@ -59,6 +60,20 @@ def test_restores_whole_transactions_at_each_target(start_cluster, archive, tmp_
         assert read_transfer_ids(cluster) == {1, 2, 3}
         transaction_ids.append(read_transaction_id(cluster.connect()))
     assert [transaction_id >> 48 for transaction_id in transaction_ids] == [0, 1, 2, 3]
+
+
+def test_backup_command_waits_for_the_first_upload(start_cluster, archive):
+    assert "the archive is empty" in archive.get_error("list")
+    assert "the archive is empty" in archive.get_error("backup", "--timeout", 0)
+    with subprocess.Popen([BINARY, "archive", "backup", archive.location], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        try:
+            assert "Waiting up to 86400 s" in process.stdout.readline()
+            enable_archive(start_cluster(), archive.location)
+            assert process.wait(timeout=300) == 0
+            assert process.stdout.read().startswith("Base backup ")
+        finally:
+            process.kill()
 
 
 def test_hosts_restore_one_point_and_then_share_the_archive(start_cluster, archive, tmp_path):
