@@ -2,6 +2,7 @@
 #include <re2/re2.h>
 
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "sql/parser/parser.h"
@@ -443,6 +444,9 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
       {"createrole", "false"}, {"inherit", "true"}, {"bypassrls", "false"}};
+  // The keywords of the refused options that have another name in the parse tree.
+  static const std::map<std::string_view, std::string_view> kKeywords = {
+      {"inherit", "noinherit"}, {"rolemembers", "role"}, {"adminmembers", "admin"}};
   for (const DefElem* option : GetElements<DefElem>(options)) {
     const std::string_view name = option->defname;
     const bool has_scalar = option->arg != nullptr && option->arg->type != T_List;
@@ -464,7 +468,9 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
     } else if (name == "addroleto") {
       role.parent_roles = ConvertRoles(&CastNode<List>(option->arg));
     } else if (std::ranges::count(kFixedOptions, std::pair(name, std::string_view(value))) == 0) {
-      Refuse(fmt::format("role option \"{}\"", name), option->location);
+      const auto keyword = kKeywords.find(name);
+      Refuse(fmt::format("role option \"{}\"", keyword == kKeywords.end() ? name : keyword->second),
+             option->location);
     }
   }
   return role;

@@ -42,6 +42,9 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"CREATE RECURSIVE VIEW v (a) AS SELECT 1", "CREATE RECURSIVE VIEW"},
       {"ALTER TABLE t DISABLE RULE r", "ALTER TABLE ENABLE or DISABLE RULE"},
       {"CREATE ROLE r CREATEROLE", "role option \"createrole\""},
+      {"CREATE ROLE r NOINHERIT", "role option \"noinherit\""},
+      {"CREATE ROLE r ROLE other", "role option \"role\""},
+      {"CREATE ROLE r ADMIN other", "role option \"admin\""},
   };
   for (const auto& [text, expected_name] : kTestCases) {
     EXPECT_THAT(Parse(text).ToString(),
