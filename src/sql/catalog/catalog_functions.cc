@@ -7,6 +7,8 @@
 #include <mutex>
 
 #include "sql/catalog/routine_calls.h"
+#include "sql/catalog/temporary_objects.h"
+#include "sql/catalog/temporary_search_path.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
@@ -300,9 +302,17 @@ Result<Value> GetSerialSequence(const FunctionCall& call) {
   return Value();
 }
 
+// Unlike GetSearchSchemas(), includes a leading temporary schema that has no object yet.
+std::vector<const SchemaDefinition*> ListCurrentSchemas(CatalogHost& host) {
+  const Catalog& catalog = host.GetCatalog();
+  auto schemas = GetSearchSchemas(catalog, host.GetAccessContext());
+  if (!catalog.HasTemporaryObjects() && IsTemporarySchemaFirst(catalog, host.GetAccessContext()))
+    schemas.insert(schemas.begin(), &GetTemporarySchema());
+  return schemas;
+}
+
 Result<Value> GetCurrentSchema(const FunctionCall& call) {
-  auto& host = call.GetHost<CatalogHost>();
-  const auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  const auto schemas = ListCurrentSchemas(call.GetHost<CatalogHost>());
   return schemas.empty() ? Value() : Value::FromString(schemas.front()->name);
 }
 
@@ -318,7 +328,7 @@ Result<Value> IsOtherTemporarySchema(const FunctionCall& /*call*/) {
 
 Result<Value> GetCurrentSchemas(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
-  auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  auto schemas = ListCurrentSchemas(host);
   // pg_dump writes this result as the search path of its output. The types, functions and operators
   // of extensions are built in, and printed without the schemas that they have in PostgreSQL.
   if (host.GetAccessContext().is_dumping) {

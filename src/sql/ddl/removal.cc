@@ -37,7 +37,9 @@ Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
                                               const ast::QualifiedName& name) {
   const bool is_schema = statement.kind == ast::ObjectKind::kSchema;
   if (is_schema || !name.schema.empty()) {
-    const auto schema = ResolveSchema(is_schema ? name.name : name.schema);
+    auto schema = ResolveSchema(is_schema ? name.name : name.schema);
+    if (is_schema && name.name == kTemporarySchemaAlias)  // The alias only qualifies other names.
+      schema = MakeError(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name.name);
     if (!schema.IsOk()) {
       RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists, schema.GetStatus().GetError()));
       return 0;

@@ -6,6 +6,7 @@
 #include "sql/catalog/grants.h"
 #include "sql/catalog/stored_calls.h"
 #include "sql/catalog/temporary_objects.h"
+#include "sql/catalog/temporary_search_path.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/types/enum_type.h"
 
@@ -60,15 +61,8 @@ Status CheckTable(const Catalog& catalog, const TableDefinition& table) {
 }  // namespace
 
 bool DdlEditor::IsInTemporarySchema(const ast::QualifiedName& name) const {
-  const auto is_temporary = [](std::string_view schema_name) {
-    return schema_name == kTemporarySchemaAlias || schema_name == kTemporarySchemaName;
-  };
-  if (!name.schema.empty()) return is_temporary(name.schema);
-  AccessContext access = options_.access;
-  const auto entry = std::ranges::find_if(access.search_path, is_temporary);
-  if (entry == access.search_path.end()) return false;
-  access.search_path.erase(entry, access.search_path.end());
-  return GetSearchSchemas(*catalog_, access).empty();
+  return name.schema.empty() ? IsTemporarySchemaFirst(*catalog_, options_.access)
+                             : IsTemporarySchemaName(name.schema);
 }
 
 Status DdlEditor::PrepareTemporarySchema() {

@@ -381,6 +381,9 @@ ast::QualifiedName TreeConverter::ConvertRelationName(const RangeVar& node) {
     if (!schema.starts_with("pg_temp"))
       Fail(sql_state::kInvalidTableDefinition,
            "cannot create temporary relation in non-temporary schema", node.location);
+  } else if (node.relpersistence == 'u' && (schema == "pg_temp" || schema == "pg_temp_1")) {
+    Fail(sql_state::kInvalidTableDefinition,
+         "only temporary relations may be created in temporary schemas", node.location);
   }
   return {std::move(schema), node.relname, ToPosition(node.location), !node.inh};
 }

@@ -3,6 +3,14 @@ create table accounts (id serial primary key, balance int not null default 0 che
 insert into accounts (balance) values (10), (20), (30);
 select pg_my_temp_schema();
 
+-- A leading pg_temp is the current schema before it has an object. A later one is omitted.
+begin;
+select set_config('search_path', current_schema || ', pg_temp', true) is not null;
+select current_schema like 'pg_temp_%', cardinality(current_schemas(false));
+set local search_path = missing_schema, pg_temp, pg_catalog;
+select current_schema like 'pg_temp_%', cardinality(current_schemas(false)), cardinality(current_schemas(true));
+rollback;
+
 -- A temporary table hides a permanent one, unless the search path lists pg_temp later.
 create temp table accounts (like accounts including all);
 insert into accounts (balance) values (1), (2) returning id;
@@ -10,6 +18,10 @@ table accounts order by id;
 insert into accounts (balance) values (-1);
 create temp table accounts (id int);
 create temp table if not exists accounts (id int);
+-- let definition: table pg_temp.unlogged_object (id int) ; table pg_temp.unlogged_object as select 1 as id ; sequence pg_temp.unlogged_object
+create unlogged ${definition};
+drop schema pg_temp cascade;
+drop schema if exists pg_temp cascade;
 create index if not exists accounts_pkey on accounts (balance);
 create index concurrently accounts_balance on accounts (balance);
 alter table accounts add unique (balance);
