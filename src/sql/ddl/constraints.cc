@@ -11,6 +11,7 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/grants.h"
+#include "sql/catalog/operator_classes.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/routine_calls.h"
@@ -153,6 +154,16 @@ Status CheckIndexElement(const ast::IndexElement& element, const IndexKey& key) 
   return CheckCollatable(element.collation, type);
 }
 
+// `method` is not "gin". The pattern classes order bytewise, as every index does here.
+Status CheckOperatorClass(const ast::IndexElement& element, Type type, std::string_view method) {
+  if (!element.operator_class) return {};
+  const std::string& name = element.operator_class->name;
+  if (name.ends_with("_pattern_ops") || name == GetDefaultClassName(type, method)) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   R"(operator class "{}" is not supported for data type {})", name,
+                   type.WithoutModifier().ToString());
+}
+
 // Returns the entry of IndexDefinition::collations, or an empty string.
 std::string GetKeyCollation(const TableDefinition& table, const ast::IndexElement& element,
                             const IndexKey& key) {
@@ -276,7 +287,10 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
     if (std::string collation = GetKeyCollation(table, element, key);
         !collation.empty() && GetActiveClusterVersion() >= 6)
       index.collations[index.keys.size() - 1] = std::move(collation);
-    if (index.method != "gin") continue;
+    if (index.method != "gin") {
+      RETURN_IF_ERROR(CheckOperatorClass(element, key.expression->type, index.method));
+      continue;
+    }
     const ast::QualifiedName name = element.operator_class.value_or(ast::QualifiedName());
     const SchemaDefinition* schema =
         name.name == "gin_trgm_ops" ? FindExtensionSchema(*catalog_, "pg_trgm") : nullptr;

@@ -159,10 +159,9 @@ ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
     const std::string name = element.operator_class ? element.operator_class->name : "";
     constexpr std::string_view kGinClasses[] = {"array_ops", "gin_trgm_ops", "jsonb_ops",
                                                 "jsonb_path_ops", "tsvector_ops"};
-    // The pattern classes order bytewise, as every index does here.
-    const bool is_known = method == "gin" ? std::ranges::count(kGinClasses, name) > 0
-                                          : name.ends_with("_pattern_ops");
-    RefuseIf(!name.empty() && !is_known, fmt::format("operator class \"{}\"", name));
+    // The classes of the other methods depend on the key's type, so DdlEditor checks them.
+    RefuseIf(method == "gin" && !name.empty() && std::ranges::count(kGinClasses, name) == 0,
+             fmt::format("operator class \"{}\"", name));
   }
   for (const IndexElem* column : GetElements<IndexElem>(node.indexIncludingParams)) {
     RefuseIf(column->name == nullptr, "an expression in INCLUDE");

@@ -1,5 +1,7 @@
 // pg_opclass. Schema tools omit an index unless they find the class of each key there.
 
+#include "sql/catalog/operator_classes.h"
+
 #include <xxhash.h>
 
 #include <set>
@@ -12,16 +14,6 @@ namespace {
 // The OID of a class is a hash in a range that no object has.
 constexpr ObjectId kFirstOperatorClassId = 0xe000'0000;
 constexpr ObjectId kOperatorClassIdCount = 0x1000'0000;
-
-// PostgreSQL's name of the default class for `type`.
-std::string GetDefaultClassName(Type type, std::string_view method) {
-  const std::string_view type_name = type.is_array               ? "array"
-                                     : type.Is(TypeId::kEnum)    ? "enum"
-                                     : type.Is(TypeId::kVarchar) ? "text"
-                                                                 : type.GetDefinition().name;
-  return fmt::format("{}{}_ops", type_name == "cidr" ? "inet" : type_name,
-                     method == "brin" ? "_minmax" : "");
-}
 
 std::string GetClassName(const IndexDefinition& index, size_t key_index) {
   if (!index.IsInverted() || index.operator_classes[key_index].empty())
