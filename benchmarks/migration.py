@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Times `snapshard migrate` on the wallet. `copy` alternates it with pg_dump and pg_restore between
 two PostgreSQL servers. `stream` measures the lag and the cutover at PostgreSQL's peak rate.
+`restore` alternates pg_restore with one job and with --jobs, each into a new cluster.
 The source and its clients get half of the cores, and the target and the tools the other half."""
 
 import argparse
@@ -74,16 +75,47 @@ def run_migration(
             process.kill()
 
 
+def create_indexed_tables(url: str, table_count: int, row_count: int) -> None:
+    """Each table has a primary key, two indexes and a foreign key. pg_restore with several jobs
+    creates the indexes before the primary key, because their names sort first."""
+    for index in range(table_count):
+        run_sql(url, f"""
+            CREATE TABLE t{index} (id bigint PRIMARY KEY, parent_id bigint, name text, amount bigint);
+            INSERT INTO t{index} SELECT g, g, md5(g::text), g FROM generate_series(1, {row_count}) g;
+            CREATE INDEX ON t{index} (parent_id);
+            CREATE INDEX ON t{index} (name);
+            ALTER TABLE t{index} ADD FOREIGN KEY (parent_id) REFERENCES t{index // 2}""")
+
+
+def dump_source(url: str, job_count: int, dump_directory: Path) -> None:
+    run_command(POSTGRES_BINARY_DIRECTORY / "pg_dump", "--format=directory", f"--jobs={job_count}",
+                "--compress=0", "--file", dump_directory, url)
+
+
+def restore_dump(url: str, job_count: int, dump_directory: Path) -> None:
+    run_command(POSTGRES_BINARY_DIRECTORY / "pg_restore", "--no-owner", f"--jobs={job_count}",
+                "--dbname", url, dump_directory)
+
+
+def compare_restores(options: argparse.Namespace, url: str) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        dump_source(url, options.jobs, Path(directory, "dump"))
+        for job_count in [1, options.jobs] * options.rounds:
+            with start_cluster(options.binary, *list_cluster_options(options)) as cluster:
+                target_url = cluster.list_urls()[0]
+                start_time = time.monotonic()
+                restore_dump(target_url, job_count, Path(directory, "dump"))
+                print(f"pg_restore -j{job_count}: {time.monotonic() - start_time:.1f} s",
+                      flush=True)
+
+
 def compare_copies(options: argparse.Namespace, url: str) -> None:
     for _ in range(options.rounds):
         with start_postgres(options.source_port + 1, 0, SOURCE_SETTINGS) as target, \
                 tempfile.TemporaryDirectory() as directory:
             start_time = time.monotonic()
-            arguments = ["--format=directory", f"--jobs={options.jobs}"]
-            run_command(POSTGRES_BINARY_DIRECTORY / "pg_dump", *arguments, "--compress=0",
-                        "--file", Path(directory, "dump"), url)
-            run_command(POSTGRES_BINARY_DIRECTORY / "pg_restore", *arguments,
-                        "--dbname", target.urls[0], Path(directory, "dump"))
+            dump_source(url, options.jobs, Path(directory, "dump"))
+            restore_dump(target.urls[0], options.jobs, Path(directory, "dump"))
             print(f"pg_dump and pg_restore: {time.monotonic() - start_time:.1f} s", flush=True)
         with start_cluster(options.binary, *list_cluster_options(options)) as cluster:
             with run_migration(options, url, cluster) as (plan, _):
@@ -121,17 +153,33 @@ def measure_stream(options: argparse.Namespace, url: str) -> None:
         print(run_command(options.binary, "migrate", "verify", *plan), flush=True)
 
 
+def load_source(options: argparse.Namespace, url: str) -> None:
+    if options.tables:
+        create_indexed_tables(url, options.tables, options.rows)
+        return
+    duration_s = 5 if options.mode == "stream" else options.duration
+    result = json.loads(run_command(*build_load_command(options, url, duration_s),
+                                    "--load", "--accounts", options.accounts))
+    print(f"source alone: {result['tps']:.0f} transactions/s", flush=True)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_options(parser)
-    parser.add_argument("mode", choices=["copy", "stream"])
+    modes = {"copy": compare_copies, "stream": measure_stream, "restore": compare_restores}
+    parser.add_argument("mode", choices=modes)
     parser.add_argument("--accounts", type=int, default=4_000_000)
+    parser.add_argument("--tables", type=int, help="number of indexed tables to use in place of "
+                                                   "the wallet, with `copy` or `restore`")
+    parser.add_argument("--rows", type=int, default=150_000, help="in each of --tables")
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--source-port", type=int, default=5500)
     parser.add_argument("--duration", type=int, default=30,
-                        help="seconds of load: before a copy, or during the stream")
-    parser.add_argument("--rounds", type=int, default=3, help="of `copy`")
+                        help="seconds of load: before a copy or a dump, or during the stream")
+    parser.add_argument("--rounds", type=int, default=3, help="of `copy` or `restore`")
     options = parser.parse_args()
+    if options.tables and options.mode == "stream":
+        parser.error("`stream` runs the wallet, so it does not accept --tables")
     options.binary = options.binary.resolve()
     # The subscription looks for a client certificate there, and the server can be another user.
     os.environ["HOME"] = "/nonexistent"
@@ -139,12 +187,9 @@ def main() -> int:
         with use_source_cores():
             url = stack.enter_context(start_postgres(options.source_port, 0,
                                                      SOURCE_SETTINGS)).urls[0]
-            duration_s = options.duration if options.mode == "copy" else 5
-            result = json.loads(run_command(*build_load_command(options, url, duration_s),
-                                            "--load", "--accounts", options.accounts))
-        print(f"source alone: {result['tps']:.0f} transactions/s", flush=True)
+            load_source(options, url)
         run_sql(url, "VACUUM ANALYZE")
-        (compare_copies if options.mode == "copy" else measure_stream)(options, url)
+        modes[options.mode](options, url)
     return 0
 
 
