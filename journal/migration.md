@@ -63,3 +63,26 @@ With 4 million accounts and 2 groups, on 3 cores for each side of a machine with
 | Lag, with the source at 14,600 transactions/s, of which 9,000 write | 0.16 s at the median, 0.31 s at most, and 1.4 s at the takeover |
 | Pause of the cutover | 0.94 s |
 | Copy, alternating | 5.0, 4.8, 5.6 s. `pg_dump -j4` and `pg_restore -j4` into one unreplicated server: 3.8, 3.5, 3.8 s. **The copy was slower on so few cores** |
+
+## Profiles of the copy and of `pg_restore`
+
+All on 8 cores of a machine with a load average of 40 to 50, in alternation, with `benchmarks/migration.py`.
+
+**With several jobs, `pg_restore` built the secondary indexes twice.** It starts `t_name_idx` before `t_pkey`, and `ADD PRIMARY KEY` then rewrites the table with its indexes. That rewrite inserted their entries in random order,
+and four jobs took 27 to 32 s of CPU time for the keys and indexes, where one took 10 to 14 s. A rewrite now fills each local index without a constraint in a sorted pass.
+On 10.5 million rows with one index in one group, `ADD PRIMARY KEY` took 30 s in place of 110 s, in one run each.
+
+| `pg_restore`, in seconds | `-j1` | `-j4` before | `-j4` after |
+|---|---|---|---|
+| 6 tables of 150,000 rows with two indexes each, 2 groups | 3.8 to 5.0 | 6.3, 7.5, 6.5 | 6.4, 5.2, 5.1 |
+| The same, 4 groups | 2.4 to 3.3 | 3.8, 4.4, 3.2 | 3.8, 3.5, 2.9 |
+| 30 such tables of 500 rows, 2 groups | 2.7 to 3.1 | 1.4, 1.4, 1.4 | 1.4, 1.4, 1.4 |
+| The wallet, nearly all in one table of 2 million accounts, 2 groups | 2.9 to 3.2 | One run: 4.2, with 5.5 for `-j1` | 3.2, 3.2, 3.4 |
+
+**`-j4` is therefore faster only on small tables.** The indexes are still built twice, since their entries contain the row's key, and one job already uses every group's event loop.
+Adding the primary key as a secondary index would avoid that, but would slow every later lookup.
+
+**The copy is limited by the primaries' event loops.** With 2 groups, the nodes' loops took over half of the CPU time, mostly for each row's lock and existence check, and the steps before and after the rows took 0.4 s. No backoff ran.
+With 4 groups and 4 cores for each side, 4 million accounts took 3.6, 3.6 and 3.3 s, against 3.2, 3.4 and 3.3 s for `pg_dump -j4` and `pg_restore -j4`. That is still a miss. Locking a batch of keys at once, as an index build does, is the next step.
+
+Wrong guesses: that parallel jobs abort each other, and that the log's pacing delays table locks. A lock needs several consecutive steps of the manager's log, and took about 9 ms with or without `ExpediteBatch()`.

@@ -30,6 +30,25 @@ bool HasKeyColumn(const IndexDefinition& index, ColumnPosition position) {
   return std::ranges::count(index.keys, position, &IndexKey::GetColumn) > 0;
 }
 
+// Removes the local B-tree indexes that enforce no constraint from the target of `rewrite`, and
+// returns their IDs. The store adds their entries several times faster in order of their keys.
+std::vector<ObjectId> RemoveUnconstrainedIndexes(RowWork& rewrite) {
+  auto& target = std::get<Insert>(rewrite.statement.root.operation).target.table;
+  // A table without a committed definition is usually empty, so passes would only add latency.
+  if (target->IsPartitioned() || !rewrite.catalog->IsCommitted(target->id)) return {};
+  std::vector<ObjectId> index_ids;
+  auto table = std::make_shared<TableDefinition>(*target);
+  std::erase_if(table->indexes, [&](const IndexDefinition& index) {
+    if (index.is_unique || index.is_deferrable || !index.domain_checks.empty() || index.is_global ||
+        index.IsInverted() || index.state != BuildState::kValid)
+      return false;
+    index_ids.push_back(index.id);
+    return true;
+  });
+  target = std::move(table);
+  return index_ids;
+}
+
 }  // namespace
 
 Status DdlEditor::CheckColumnType(const std::string& name, Type type) {
@@ -204,8 +223,16 @@ void DdlEditor::RewriteTable(TableDefinition table,
                                             : MakeColumn(position, column.type));
   }
   StoreTable(std::move(table));
-  if (old_table->id != new_table_id_)
-    AddRowWork(PlanRewrite(CopyCatalog(), std::move(old_table), row));
+  const ObjectId table_id = old_table->id;
+  if (table_id == new_table_id_) return;
+  const auto catalog = CopyCatalog();
+  RowWork rewrite = PlanRewrite(catalog, std::move(old_table), row);
+  const std::vector<ObjectId> index_ids = RemoveUnconstrainedIndexes(rewrite);
+  AddRowWork(std::move(rewrite));
+  for (const ObjectId index_id : index_ids) {
+    AddRowWork(PlanIndexFill(catalog, table_id, index_id, /*range=*/std::nullopt,
+                             /*earlier_pass_count=*/0));
+  }
 }
 
 Status DdlEditor::Apply(const ast::CreateTable& statement) {
