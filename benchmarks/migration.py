@@ -80,8 +80,10 @@ def create_indexed_tables(url: str, table_count: int, row_count: int) -> None:
     creates the indexes before the primary key, because their names sort first."""
     for index in range(table_count):
         run_sql(url, f"""
-            CREATE TABLE t{index} (id bigint PRIMARY KEY, parent_id bigint, name text, amount bigint);
-            INSERT INTO t{index} SELECT g, g, md5(g::text), g FROM generate_series(1, {row_count}) g;
+            CREATE TABLE t{index} (id bigint PRIMARY KEY, parent_id bigint, name text,
+                                   amount bigint);
+            INSERT INTO t{index} SELECT g, g, md5(g::text), g
+                FROM generate_series(1, {row_count}) g;
             CREATE INDEX ON t{index} (parent_id);
             CREATE INDEX ON t{index} (name);
             ALTER TABLE t{index} ADD FOREIGN KEY (parent_id) REFERENCES t{index // 2}""")
