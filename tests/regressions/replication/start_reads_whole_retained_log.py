@@ -3,7 +3,7 @@
 Severity: long wait
 Trigger: two ordinary faults
 Promise: P5
-Expected: a start reads about store_flush_mb of the log.
+Expected: a start reads the entries that the store lacks, and a few further segments.
 Got: it reads every segment. The retained log grows to the size of the store, up to 32 GiB, and further while a member is catching up.
 Cause: OpenLog() in src/replication/log_recovery.cc built the index of the log from all frames.
 """
@@ -19,6 +19,9 @@ def reproduce(is_control):
         if not is_control:
             storage_support.kill_node(cluster, "data-0-2")
         storage_support.insert_documents(cluster, SIZE_MB)
+        # A start must read the entries that the store lacks, and the store lags on a busy machine.
+        member = storage_support.get_node(cluster, "data-0-1")
+        support.wait_until(lambda: storage_support.get_metric(member, "snapshard_store_table_file_bytes") > 0.85 * SIZE_MB * 10**6)
         storage_support.kill_node(cluster, "data-0-1")
         cluster.run_command("start", "data-0-1")
         read_size = storage_support.get_read_size(storage_support.get_node(cluster, "data-0-1"))

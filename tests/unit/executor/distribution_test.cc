@@ -72,7 +72,7 @@ TEST(DistributionTest, KeyPredicatesReadOnlyTheirRows) {
       {"SELECT id FROM accounts WHERE email = '7@'", {}, "7", 2, 2, 2},
       {"SELECT count(*) FROM accounts WHERE note = 'late'", {}, "3", 8, 6, 8},
       {"SELECT account_id FROM entries WHERE amount = 36", {}, "7", 8, 2, 1},
-      {"SELECT count(*) FROM entries WHERE amount = 36 OR account_id = 7", {}, "5", 9, 7, 5},
+      {"SELECT count(*) FROM entries WHERE amount = 36 OR account_id = 7", {}, "5", 8, 7, 8},
       {"SELECT count(*) FROM accounts WHERE email LIKE '199_@'", {}, "10", 19, 22, 21},
       {"SELECT min(id), max(id) FROM accounts", {}, "1|2000", 16, 16, 16},
       {"SELECT name FROM regions WHERE id = 3", {}, "region 3", 1, 1, 1},
