@@ -65,7 +65,11 @@ Status RunAttempt(Migration& migration, bool& has_started) {
       PrintProgress("the database has been cut over");
       return {};
     }
-    RETURN_IF_ERROR(CopyAndStream(migration));
+    if (const Status status = CopyAndStream(migration); !status.IsOk()) {
+      // DDL since the last check can fail any step, and is then the cause to report.
+      const Status ddl_status = CheckNoDdl(migration.source);
+      return ddl_status.HasCode(sql_state::kObjectNotInPrerequisiteState) ? ddl_status : status;
+    }
     PrintProgress("another command has the stream");
     RETURN_IF_ERROR(migration.ReleaseOwnership());
   }
