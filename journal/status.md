@@ -1,106 +1,117 @@
 # Status
 
-The state of release 0.6.0 in development, against 0.5.0 (85d957d2). All tests and reviews named here are model-run. The version of this file at 85d957d2 has the state of that release.
+The state of release 0.6.0 in development, against 0.5.0 (85d957d2). All tests and reviews named here are model-run. Earlier versions of this file have the earlier measurements.
 
 ## Targets
 
 ### One machine
 
-ca2c163d, which has the committed optimization profile, alternated with 85d957d2 on 32 otherwise idle cores. Cells list the three runs in order. The virtual CPUs waited 301, 226 and 121 s for their host in the runs of 0.5.0,
-and 145, 121 and 136 s in the others, so compare the third runs first. Later commits fix bugs only.
+368b0d96, with a fresh optimization profile, alternated with 85d957d2 on 32 idle cores. Cells list the three runs in order. Each release used its own load generator; the new one gains about 2% by itself.
+The last run of the new build had some CPU steal. Later commits change DDL and commands only.
 
 | Figure | 0.5.0 | Now | Must | Met |
 |---|---|---|---|---|
-| 2 ms round trips: commits/s with ten fee accounts | 667, 773, 792 | 7,192, 6,692, 6,926 | | |
-| The same, over those without fees | 0.15, 0.11, 0.09 | 0.86, 0.78, 0.80 | 0.7 | Yes |
-| The same, Zipf 0.99 | 721, 773, 755 | 2,129, 2,466, 2,566 | 2 times | Yes |
-| The same, interactive p99 in ms | 1,851, 130, 89 | 95, 92, 93 | 0.9 times | No; not attempted |
-| The same, read p50 in ms | 39.9, 17.9, 12.0 | 10.5, 11.0, 10.5 | 0.75 times | No; not attempted |
-| An eighth of the reference layout: us per commit | 1,362, 1,327, 1,341 | 997, 919, 951 | 0.65 times | **No**: 0.71 |
-| The same: transfer p50 and p99 in ms | 8 / 25, 16 / 37, 9 / 20 | 19 / 48, 14 / 21, 15 / 41 | At most 5 ms more | **No**, in two of three |
-| A slow host: throughput over healthy | 0.88, 0.62, 0.53 | 1.06, 0.92, 0.98 | 0.75 | Yes |
-| The same: p99 over healthy | 6, 30, 40 | 1.4, 1.5, 1.7 | 3 | Yes; [one run with a milder fault](slow-hosts.md) had 3.2 |
-| The same, healthy: thousand commits/s, and p99 in ms | 80 / 100, 82 / 107, 91 / 97 | 89 / 114, 96 / 182, 96 / 99 | | |
-| **The wallet within 50 ms** (1 million accounts, 5 s) | 76,345, 64,011, 49,882 | 68,168, 48,609, 58,993 | 1.35 times | **No**. The median is 8% lower, within the noise |
-| The wallet's closed loop | 80,363, 67,380, 55,424 | 75,742, 54,010, 62,098 | At most 3% lower | **Not shown**: as above, and other runs had 6% less |
-| One client: transfer p50 in ms | 1.58, 1.73, 1.50 | 1.90, 1.52, 1.53 | No worse | Within the noise |
-| `skewed_accounts.py` over PostgreSQL, on a busy machine | 0.64 to 0.70 | 1.07, 0.87, 0.96 | 1.5 | No |
+| **The wallet within 50 ms** (1 million accounts, 5 s) | 80,252, 77,446, 77,445 | 80,809, 78,037, 79,914 | 1.35 times | **No**: 1.03 ([why](roofline.md)) |
+| The wallet's closed loop | 84,475, 86,051, 81,521 | 89,787, 86,707, 79,914 | At most 3% lower | Yes, in the median |
+| One client: transfer p50 in ms | 1.49, 1.44, 1.76 | 1.42, 1.49, 1.58 | No worse | Yes |
+| 2 ms round trips: ten fee accounts over none | 0.09, 0.08, 0.09 | 0.78, 0.77, 0.83 | 0.7 | Yes |
+| The same: Zipf 0.99, commits/s | 860, 713, 764 | 2,570, 2,671, 2,237 | 2 times | Yes |
+| The same: interactive p99 in ms | 96, 93, 119 | 80, 80, 83 | 0.9 times | Yes |
+| The same: read p50 in ms | 10.0, 10.0, 10.5 | 6.8, 6.7, 6.8 | 0.75 times | Yes |
+| An eighth of the reference layout: us per commit | 1,370, 1,372, 1,350 | 773, 769, 791 | 0.65 times | Yes: 0.56 |
+| The same: transfer p50 / p99 in ms | 8 / 14.2, 8 / 14.7, 7 / 11.3 | 15 / 19.5, 15 / 19.5, 15 / 19.7 | p99 at most 5 ms more | **No**: 5.3, 4.8 and 8.4 more |
+| A slow host: throughput over healthy | 0.18, 0.11, 0.12 | 0.89, **0.52**, 1.05 | 0.75 | **In two of three** |
+| The same: p99 over healthy | 72, 69, 65 | 1.9, **29**, 2.1 | 3 | **In two of three.** The bad run is unexplained |
+| `skewed_accounts.py --reservable` over PostgreSQL | | 1.19, 1.28, 1.16 | 1.5 | No |
+
+These are one or two runs of 3 to 6 s with CPU steal, on earlier commits with an outdated profile:
+
+| Over PostgreSQL with two standbys | Ratio | Must | Met |
+|---|---|---|---|
+| `cards` | 1.18, 1.63 | 1.1 | Yes |
+| `marketplace` | 0.98, 1.23 | 1.1 | In one of two |
+| pgbench | 1.13 | 1.1 | Narrowly |
+| sysbench | 0.61 | 1.1 | No: each range asks every group |
+| `payments` | 1.11 | 1.6 | No: CPU-bound, with a flat profile |
+| TPC-C | 0.6 to 1.0 | 2 | No: [one thread for each primary](delegated-calls.md) |
 
 ### The reference layout
 
-[The runs](full-size-0.6.md) had 14 to 31% of CPU steal on average, and neither release sustained 60,000/s from interactive clients. **No must of that layout is met**, and each needs a quieter cluster. All answers and the stored data were right.
+66a64607 with the fresh profile, alternated with 0.5.0, without CPU steal. 0.5.0 was much faster than in its earlier runs, so compare ratios. All answers and the stored data were right. [The runs](separate-machines-0.6.md) also have the faults.
 
-| Figure | 0.5.0 | Now |
-|---|---|---|
-| Pipelined closed loop, commits/s | 164,550, 191,860 | 205,180, 238,770 |
-| READ COMMITTED at 30,000/s, p99 in ms | 1,720, 2,490, 1,262 | 532, 606, 1,556; with fees 909, 1,049, 9,699 |
-| Zipf 0.99, commits/s | 580 | 1,850 |
-| Moves of primaries in 13 minutes | 65 | **151**, under more loads |
+| Figure | 0.5.0 | Now | Must | Met |
+|---|---|---|---|---|
+| Pipelined at 120,000/s: p99 in ms | 33, 39, 40 | 36, 39, 40 | 50 | Yes, **but 0.5.0 does too** |
+| Interactive at 60,000/s: p99 | 94, 105, 113 | 85, 109, 106 | 0.75 times | No |
+| Load B: p99 | 414, 360, 455 | 164, 762, 397 | 0.75 times | No |
+| READ COMMITTED at 60,000/s: p99 | 79, 93, 90 | 71, 77, 87 | 0.7 times | No |
+| The same with ten fee accounts | | 158, 147, 154 | Twice that | In two of three |
+| Pipelined closed loop, thousand/s at p99 | 343 at 156, 356 at 143, 311 at 565 | 465 at 377, 495 at 217, 453 at 598 | 400 at 200 | The rate only, and with fewer reports |
+| TPC-C, 128 warehouses, thousand/s at p99 | 13.5 at 143, 13.6 at 177, 12.7 at 206 | 20.1 at 1,122, 28.0 at 329, 24.1 at 703 | 3 times | No: 1.5 to 2.1, **with a worse tail**, which is not traced |
+| A zone falls silent: slowest transaction, s | | 9.2, 11.0 | 10 | In one of two |
+| Moves of primaries under mixed loads; undone within 5 minutes | 44; 23 | 70; 2, **and 31 more after 300 to 305 s** | 3 in 30 minutes at 60,000/s | Not run so. The quarantine only postpones them |
+| A destroyed host is replaced: median of each second's p99 | | 82 before, 86 during | Twice | Yes, in one run |
+| A second member restarts: writes resume after | | 0.9 s | 10 s | Yes, in one run |
+| Server CPU per commit at 60,000/s | 900 to 1,000 us | The same | | **The grid saves nothing here**, probably through its veto |
 
-Look at these first:
-
-1. **Placement does not settle under changing steal.** One machine held 15 primaries, where an even share is 6.
-2. **A suspected regression:** the interactive p50 was 34 to 47% higher in all four pairs. The grid and the moves are the candidates. The grid trades latency for CPU, although the main figure is a rate within a latency.
-3. The wallet's rate on one machine, with longer runs, to separate its 8% from the noise.
-4. A new manager primary closed two coordinators' links with `55000: snapshot read before the primary's first step or confirmation`. No transaction failed. Not traced.
-
-The round has used 96 core-hours of borrowed clusters, and about 62 of idle machines for comparisons.
+A run on about 500 machines took place, but its results were lost with the machine that had fetched them. Neither 1,000 machines nor 256 groups against 64 has a result.
 
 ### Large ledger
 
-Measured at 0.2 and 1.9 GB, so all for 2 TB is extrapolated ([details](large-stores.md)). The hour on 2 billion rows has not run.
+Measured at up to 1.9 GB, so all for 2 TB is extrapolated ([stores](large-stores.md), [jobs and indexes](batch-jobs.md)). **The hour on 2 billion rows has not run**: it needs about 450 core-hours. Borrowed machines have cost about 1,000 so far, and about 100 of the current allowance remain.
 
 | Row | State |
 |---|---|
-| 1. Rollback of an insert | Done: standbys read under 1 MB at both sizes, against 0.5 and 2.5 GB |
-| 2. Filters and indexes | Within the cache. **Cost:** with evicted files and a 128 MB cache, the wallet's peak fell by a third; a later change won back 8%. A start still reads the whole retained log |
-| 3. Reseeding | Resumes from its source, and verifies while it copies. **Not from the other peer.** The transfer p99 stayed under twice its baseline in 5 of 6 runs |
-| 4 to 6. Batch jobs, partition keys, `CREATE INDEX` | Not started |
-| 7. `add-group` | Only the decision: keep the keys, and move built files |
-| 8. Reconciliation | 4.5 to 5.3 s became 1.4 to 1.8 s |
-| 9. Outbox | Flat at about 1,800 polls/s, against 1,305 falling to 752. The first poll after a restart still walks the deletions |
-| 10. Base backups | Parallel, and only changed files. **Not resumable** after a restart |
+| 1, 8, 9. Rollback, reconciliation, outbox | Done. The first poll after a restart still walks the deletions |
+| 2. Filters and indexes | Within the cache, which costs a quarter of the peak with evicted files and 128 MB |
+| 3. Reseeding | Resumes from its source, but **not from the other peer** |
+| 4, 5. Batch jobs, keys across partitions | Done. One run beside a job had an unexplained p99 of 258 ms |
+| 6. `CREATE INDEX` | Resumable, and 2.4 to 3.5 times faster; **the must is 4** |
+| 7. `add-group` | 9 to 11 s/GB in place of 52, mostly by a higher default rate. **The p99 rises 2 to 6 times** on a shared disk |
+| 10. Base backups | Parallel and incremental. They resume after a restart, but not after a failover |
 
 ### Other work
 
 | Area | Done | Missing |
 |---|---|---|
-| Known loss and outages | `--latest` after a stop; large packets (2.1 to 2.7 s in 32 attempts); slow coordinators (worst 8.1 s in simulation); readiness and `cluster stop`; endless seeding; S3, NFS and OpenSSL; the refusals that protect data; the [unsafe defaults](unsafe-defaults.md) | Some catalog values and printed definitions, a cascade's count of statement triggers, and `2026-05-Mar` in a cast from text ([list](strict-input.md)). A coordinator with pauses under 40 ms can still hold a row with a long queue for over 10 s. Fencing, 08007, `FOR KEY SHARE` and NULL in a domain's field are recorded as PostgreSQL's behavior; only the last two were run |
-| [Transaction layer](transaction-layer.md) | One stack of scopes, one failure path, one retry plan, one undo log; three starvations fixed; cluster version 4 removed; one backoff helper; the manual | **It is not smaller**: 15,320 lines against 14,952. Booleans fell from 86 to 37, but to about 50 with the enums and optionals that replace some. [Retention has several owners](transaction-layer-review.md). No fast path was deleted: four gain over 5%, two only save a round trip, and three were not timed. The model came after the code. Both issues of lock order and the one of `NOWAIT` remain |
-| Hot rows | [Reservable columns](reservable-columns.md) | Functions on data nodes; the shorter retry; increments in `ON CONFLICT` and `IN`. Increments have their own random workload, and meet the general one only in the feed's test |
-| CPU | [A time grid](pacing-grid.md) | Filling loops in turn (16%; it needs sessions that can move); cheaper bytes; all of the round trips. `BatchPacer` and `WritePacer` are still separate policies. A flush from the loop was rejected |
-| Slow machines | [Windows for each group, and placement by the manager](slow-hosts.md); the load view | Moving buckets by load; 256 groups; 1,000 machines; deleting the local rules, which version 5 needs |
-| Membership | [A model](membership-model.md), which refutes the simple removal of a voter | All code |
-| Planner | [Indexes for `IS NULL`, `OR`, `LIKE $1`, lists and partial orders](trial-plans.md): 1.1 to 3.7 ms against 10 to 246, on a loaded machine; PostgreSQL 0.1 to 0.9 | Statistics, and all else. The limit of 3 times PostgreSQL plus 1 ms is not shown |
-| Moving in, audit | Nothing | All |
+| Known loss and outages | All but the next cell | [Some catalog values](strict-input.md), `pg_typeof` of a domain, and a cascade's count of statement triggers. A coordinator with pauses under 40 ms can hold a row with a long queue for over 10 s |
+| [Transaction layer](transaction-layer.md) | A reviewer found one owner for each of five decisions | It is not smaller. Five functions decide when to request a snapshot. The issues of lock order and `NOWAIT` remain. The second newcomer found 18 false passages, now corrected |
+| Hot rows and CPU | Reservable columns, delegated calls, provisional reads, sequence blocks, the shorter retry, one-shot loops | Merging a statement's look-up, write and checks; sessions that move between loops; one pacing policy |
+| Slow machines | Windows, and placement by the manager | Moving buckets by load; deleting the local rules |
+| Membership | Removal of voters, agents, automatic replacement, [fencing](fencing.md), `recover-group`, standbys and resizes with a dead member, snapshots that keep their catalog | A drain has two current copies for about 1 s. `recover-group` does not rebuild the managers. Agents and commands are not in the simulation |
+| Planner | All seven items | Two independent sets of 30 queries scored **25 and 26** before their fixes, and 30 and 29 after. `EXISTS` over a cross-shard join misses. The limit of 10% for other queries was not timed |
+| Moving in | `migrate` (Gitea's schema in and back, with kills; lag 0.16 to 0.31 s and pause 0.9 s at 15,000 to 19,000/s), access control, audit, encryption, temporary tables | The copy is 6% slower than `pg_dump` with `pg_restore`. `pg_restore -j4` beats `-j1` only for small tables. All on a busy machine |
 
 ## Open bugs
 
-The [known issues](../docs/known-issues.md) list them, and [suspected bugs](suspected-bugs.md) those without a script. **Two are wrong results that 0.5.0 has too**: deleted rows in the feed after `ATTACH PARTITION`, and the collation of a dynamic row's fields. These have no script:
+The [known issues](../docs/known-issues.md) list them, and [suspected bugs](suspected-bugs.md) those without a script. None is a known loss or wrong result with default commands.
+**The removal of voters costs two things against 0.5.0:** two members with old copies can elect a primary and then exit, and `--old-data-destroyed` loses commits if the confirmation is false. These have no script:
 
-- A possible slowdown: with an advisory lock and rows taken in opposite orders, 248 to 819 transactions finished in 20 s, against 463 to 1,592 on 0.5.0 (five noisy runs). The cause is unknown.
-- Nothing limits the transactions that wait for a slow manager or for cold reads, since the limit of 1,024 statements is gone. A coordinator's memory under overload was not measured again.
-- The grid also delays a batch job among paced clients, and no setting turns it off.
-- Machines that share a boot ID count as one host, and get no moves for CPU time. Bursts can still move the managers' primary.
-- Seed 730003 of `session_test` has a deadlock through inherited rows that is retried invisibly. The code before the restructuring fails that test in 1 of 300 seeds.
-- `ALTER COLUMN TYPE` or a new dump binds an inlined function with `COLLATE "C"` again, so an index of 0.5.0 on it becomes ASCII-only.
-- PostgreSQL refuses the `SET (reservable=true)` of a dump.
-- From 0.5.0: a restore past `add-group` fails if that group's log is damaged after its resize record; `--time` can take the wrong one of two moments if the log with the clock's correction is unreadable;
-  three damaged stores are not merged; a standby cluster stops at a resize.
+- Calls are not delegated if the cluster's definitions exceed 512 KiB, which 800 routines appear to do.
+- With an advisory lock and rows taken in opposite orders, throughput may be half that of 0.5.0 (five noisy runs).
+- Nothing limits the transactions that wait for a slow manager or for cold reads.
+- Machines that share a boot ID count as one host, and get no moves for CPU time.
+- `ALTER COLUMN TYPE` or a new dump binds an inlined function with `COLLATE "C"` again. PostgreSQL refuses the `SET (reservable=true)` of a dump.
+- `add-group` failed twice with "has not confirmed the reload" beside kills, and then needed `resize --groups`.
+- From 0.5.0: a restore past `add-group` fails if that group's log is damaged after its resize record; `--time` can take the wrong one of two moments if the log with the clock's correction is unreadable; three damaged stores are not merged.
 
 ## What the independent testers found
 
-| Subject | Work | Finds |
-|---|---|---|
-| Transaction layer | Three traces; 5,000 new seeds of two simulations before the fixes and 2,000 after, 5,200 of the third; two histories | Five regressions, one an endless loop; all fixed. An older endless loop is open |
-| Reservable columns | Nine histories with 130,000 commits under faults, resizes and DDL; 32,000 statements against an undeclared table; 720 simulations | Nothing. No network partition, promotion or point-in-time restore was tried |
-| Archive and feed | Faults beside incremental backups; concurrent promotions; old copies | Two deletions of shared chunks, a regression with old copies, and three leaks of deleted rows; all fixed |
-| Storage | 38 wiped members, 32 kills, a nearly full disk | No wrong row. Eight costs that grow with the store |
-| Outages, windows, placement | Duty cycles, partial packet loss, full windows under faults | Three bugs, fixed. Concurrent `cluster stop` commands are open |
-| SQL, collations | 856 checks; an upgrade and restores of 0.5.0's expressions | An unrestorable backup and two more bugs of the collation fix; all fixed |
-| The feed's last fix | 1,800 stream checks; backlogs through failovers | Two regressions in the order of changes, fixed without a further review. An older leak through `ATTACH PARTITION` is open |
-| A newcomer | The README, and about 120 features | Nine false or outdated passages, corrected. No second trial followed |
-| Recorded histories | Ten on 7cb13522, with 1.4 million transactions and 125 faults. The later source changes the feed's order, collations of rows and one plan | No violation. The longest outage was 4.1 s. That checker has no reservable column |
+All are fixed, except where the known issues say otherwise.
+
+| Subject | Finds |
+|---|---|
+| Delegated calls | The wrong `search_path`, also with a definer's privileges; no limit of run time; a leaked 53200; a stable function that saw later writes |
+| Provisional reads, sequence blocks, one-shot loops | A stable function under a later snapshot. Nothing else in about 7,600 new seeds |
+| Membership | A second group after a replacement, which a weakened fault model had hidden; an archive that lost a commit; the election by two old copies |
+| `recover-group` | Lost commits beside a resize, and four smaller faults |
+| Jobs, index builds, partition keys, resizes | `cluster verify` missed duplicates across partitions |
+| Statistics, GIN, global indexes | A needless refusal after 100 inlined calls; rows of other groups in `COPY (SHARD n)` |
+| Access control | Two reads without an audit record, and four further faults |
+| Temporary tables, concurrent DDL | A job that repeated its batches, and four further faults. Nothing in 5,783 random pairs of DDL |
+| Recorded histories | No loss or wrong answer in 37, with 5 million transactions and 589 faults: 30 on 368b0d96, and 7 on the final server code. The longest outage was 4.4 s. **Two failed another check**: `DETACH PARTITION` took 16 and 20 s across consecutive faults, for an unknown cause, and one run ended while the checker's own `verify` held `xmin` |
+
+No second tester has tried the testers' own larger fixes: the batched semi join, the memory limit of a role, and the sorted passes of a rewrite. Fencing was only read. The placement rules had no tester but the run on separate machines.
 
 ## Tests that failed once
 
@@ -108,18 +119,17 @@ The [known issues](../docs/known-issues.md) list them, and [suspected bugs](susp
 
 | Test | Cause |
 |---|---|
-| `function_fuzzer` | A bound of `LIKE $1` was not UTF-8. Fixed in the product |
-| `RandomTrialTest` at version 5, `ResizeTest.LostSourceOfANewGroupDelaysOnlyItsOwnRows`, `test_disclosure.py`, `check_misses_damage_before_upload`, a mutation entry | They expected behavior or bytes that this release changes. Adapted and reviewed |
-| `repeated_unsent_truncation_exceeds_catalog_limit` | Its silent consumer met `wal_sender_timeout` at a load average of 120. The script now turns that off |
-| `unpreempted_steps_block_event_loop` | At that load, a statement of 0.16 s (0.18 s on 0.5.0) took 2.5 s, and its session expired. Not changed |
-| `write_to_unavailable_group_closes_connection`, at a load average of 110; `bulk_loads_evade_export_backlog_limit`, under a limit of 8 GB; one unidentified test of the manager | **Causes unconfirmed.** Each passed when it ran again |
+| `opposite_order_burst_stops_commits` | The backoff of deadlock probes. Fixed in the product |
+| `start_reads_whole_retained_log` | A start reads what the store lacks, and the store lags under load. That dependence was reproduced, but not the failing value. The script now waits for the store |
+| `test_a_ledger_moves_in_and_back_while_each_step_is_interrupted` | Its unbounded load outran the stream. It is bounded now, so late steps can run without writes |
+| Five fault tests; `DistributionTest.KeyPredicatesReadOnlyTheirRows` | The checker read the audit logs as a history; an `OR` now takes one request for each group, so that test allows 8 received rows in place of 5 |
+| `test_ddl_on_the_source_stops_the_stream_and_the_cutover` | A `DROP TABLE` between a check and the next step gave another message. Fixed in the product, without a test that forces this order |
+| `test_the_promises_hold_under_faults[networks-and-disks]`, at a load average of 120 | The manager failed over during the injector's pause, and the transaction aborted. No violation. **Not changed** |
+| `switch_waits_for_write_back` and `wide_keys_of_bulk_load_crash_target`, under a limit of 8 GB | The kernel killed processes for memory |
+| `write_to_unavailable_group_closes_connection` at a load average of 110; one unidentified test of the manager | **Causes unconfirmed** |
 
 ## Not checked
 
-- Sanitizers, and the mutation run apart from a sample of six. The unit tests of the pacing, the windows and the placement were not seen failing on the old code.
-- TPC-C, `payments`, `cards`, `marketplace`, pgbench and sysbench, and PostgreSQL beside the idle runs. The manual's figures for those are from 0.5.0.
-- Bulk loading with a small cache against 0.5.0, real NFS, AWS, and the padded links' cost at scale.
-
-## Unapplied work
-
-b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain.
+- ThreadSanitizer, and the full mutation run. AddressSanitizer ran only on 139 tests of the new SQL, access and recovery features and on a part of `session_test`, without a finding.
+- Real NFS and AWS, large stores with `recover-group`, and a wraparound of temporary IDs.
+- ThinLTO (c3396ce0, reverted) saves 3 to 5% of the server's CPU time, for 20% more build time.
