@@ -364,7 +364,7 @@ A second review, model-run and by reading, agrees that the first change hid a lo
 - `HasReplacedVoterOfTwo()` does not test the role, and the simulation has no agents. So it also gives the generations to a manager, which no agent does. Passing seeds say nothing about that bug; only its script covers that.
 - The agent's rule is assumed there, and tested only on real processes: a data member does not start without a manager primary. It is off while the first manager that answers is at cluster version 5, as one on an image from before `raise-version` is. That case was not run. The rule now also holds on each host that has a saved membership.
 
-## The other changes from 17036ba7 to 68f8bfb1
+## The other changes from 17036ba7 to 188a1440
 
 Model-run and by reading, by a tester that wrote none of them.
 
@@ -384,6 +384,8 @@ Model-run and by reading, by a tester that wrote none of them.
 | `RandomTrialTest` | It became `RandomStatisticsTest` | As strict: the same faults, with five reports in place of two. Trials are gone |
 | `SeverePausesMoveAPrimaryWithinSeconds`, `round_trip_test.cc`, `WithdrawnEarlyPrepareMakesItsIncrementPendingAgain`, `test_verify.py`, the mutation catalog | Tighter limits, and more cases | Stricter |
 | `FirstClientRetryTest` | One provisional begin in place of none | As strict for the new behavior, with the same results |
+| `start_reads_whole_retained_log.py` | It waits for the store before the restart | As strict for its bug: with the wait, a run on 0.5.0 reads 105 MiB and fails, and one on 20b0af5b reads 33 MiB. A start with a lagging store is no longer measured |
+| `KeyPredicatesReadOnlyTheirRows` | An `OR` may take 8 requests and receive 8 rows, in place of 9 and 5 | Stricter on requests, and weaker on received rows, by one partial count for each group. The result and the rows read are unchanged |
 
 ### The fencing
 
