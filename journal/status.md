@@ -120,7 +120,7 @@ No second tester has tried the testers' own larger fixes: the batched semi join,
 | Test | Cause |
 |---|---|
 | `opposite_order_burst_stops_commits` | The backoff of deadlock probes. Fixed in the product |
-| `start_reads_whole_retained_log` | A start reads what the store lacks, and the store lags under load. That dependence was reproduced, but not the failing value. The script now waits for the store |
+| `start_reads_whole_retained_log`, twice, and `copy_restarts_after_loss_of_source` | After a burst, a member repeats its flush request only after 20 s (`kFlushRequestInterval`), and the scripts waited 2 s. That lag was reproduced. A first fix waited for the wrong condition. They now wait for the log's summary and its truncation. **No second tester has reviewed this** |
 | `test_a_ledger_moves_in_and_back_while_each_step_is_interrupted` | Its unbounded load outran the stream. It is bounded now, so late steps can run without writes |
 | Five fault tests; `DistributionTest.KeyPredicatesReadOnlyTheirRows` | The checker read the audit logs as a history; an `OR` now takes one request for each group, so that test allows 8 received rows in place of 5 |
 | `test_ddl_on_the_source_stops_the_stream_and_the_cutover` | A `DROP TABLE` between a check and the next step gave another message. Fixed in the product, without a test that forces this order |
@@ -130,6 +130,6 @@ No second tester has tried the testers' own larger fixes: the batched semi join,
 
 ## Not checked
 
-- ThreadSanitizer, and the full mutation run. AddressSanitizer ran only on 139 tests of the new SQL, access and recovery features and on a part of `session_test`, without a finding.
+- ThreadSanitizer, and the full mutation run. AddressSanitizer ran only on 139 tests of the new SQL, access and recovery features and on `session_test`, without a finding.
 - Real NFS and AWS, large stores with `recover-group`, and a wraparound of temporary IDs.
 - ThinLTO (c3396ce0, reverted) saves 3 to 5% of the server's CPU time, for 20% more build time.

@@ -19,6 +19,8 @@ SIZE_MB = 60
 def reproduce(is_control):
     with support.start_cluster(group_count=1, coordinator_count=1, store_flush_mb=1, seeding_mb_per_s=16) as cluster:
         storage_support.insert_documents(cluster, SIZE_MB)
+        # Otherwise the member catches up from the log. After a burst, the flush that truncates the log can take 20 s to start.
+        assert support.wait_until(lambda: all(storage_support.is_log_truncated(cluster, name) for name in storage_support.DATA_MEMBERS), 90)
         storage_support.kill_node(cluster, RECEIVER, empties_directory=True)
         cluster.run_command("start", RECEIVER)
         receiver = storage_support.get_node(cluster, RECEIVER)

@@ -12,6 +12,7 @@ import storage_support
 import support
 
 SIZE_MB = 100
+MIN_SUMMARY_BYTES = 350  # About half of the log, at 50 bytes for each segment.
 
 
 def reproduce(is_control):
@@ -19,9 +20,10 @@ def reproduce(is_control):
         if not is_control:
             storage_support.kill_node(cluster, "data-0-2")
         storage_support.insert_documents(cluster, SIZE_MB)
-        # A start must read the entries that the store lacks, and the store lags on a busy machine.
-        member = storage_support.get_node(cluster, "data-0-1")
-        support.wait_until(lambda: storage_support.get_metric(member, "snapshard_store_table_file_bytes") > 0.85 * SIZE_MB * 10**6)
+        # A start must read the entries that are not durable in the store. After a burst, the member
+        # requests the last flush only after 20 s, and then summarizes the segments before it.
+        summary_path = storage_support.get_data_directory(cluster, "data-0-1") / "log" / "summary"
+        support.wait_until(lambda: summary_path.exists() and summary_path.stat().st_size >= MIN_SUMMARY_BYTES, 60)
         storage_support.kill_node(cluster, "data-0-1")
         cluster.run_command("start", "data-0-1")
         read_size = storage_support.get_read_size(storage_support.get_node(cluster, "data-0-1"))
