@@ -120,7 +120,8 @@ No second tester has tried the testers' own larger fixes: the batched semi join,
 | Test | Cause |
 |---|---|
 | `opposite_order_burst_stops_commits` | The backoff of deadlock probes. Fixed in the product |
-| `start_reads_whole_retained_log`, twice, and `copy_restarts_after_loss_of_source` | After a burst, a member repeats its flush request only after 20 s (`kFlushRequestInterval`), and the scripts waited 2 s. That lag was reproduced. A first fix waited for the wrong condition. They now wait for the log's summary and its truncation. **No second tester has reviewed this** |
+| `start_reads_whole_retained_log`, twice, and `copy_restarts_after_loss_of_source` | After a burst, a member repeats its flush request only after 20 s (`kFlushRequestInterval`), and the scripts waited 2 s. That lag was reproduced. A first fix waited for the wrong condition. They now wait for the log's summary and its truncation. A reviewer found the first one **weaker**, because its wait hides [that delay](bugs/storage/flush_after_burst_is_late.md), which now has its own script. Restore it with the fix |
+| `down_accepts_unrestorable_switch`, and the three scripts of `damaged_backlog_support.py` | They did not fail, but by a review, they may no longer reach their original triggers, which needed cluster version 4. Their docstrings are outdated |
 | `test_a_ledger_moves_in_and_back_while_each_step_is_interrupted` | Its unbounded load outran the stream. It is bounded now, so late steps can run without writes |
 | Five fault tests; `DistributionTest.KeyPredicatesReadOnlyTheirRows` | The checker read the audit logs as a history; an `OR` now takes one request for each group, so that test allows 8 received rows in place of 5 |
 | `test_ddl_on_the_source_stops_the_stream_and_the_cutover` | A `DROP TABLE` between a check and the next step gave another message. Fixed in the product, without a test that forces this order |
